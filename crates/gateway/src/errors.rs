@@ -109,6 +109,12 @@ pub fn evicted() -> Diagnostic {
         .hint("Retry the transaction, and keep transactions short.")
 }
 
+pub fn not_taken_over() -> Diagnostic {
+    Diagnostic::new("40001", "transaction was rolled back for lack of a backend")
+        .detail("It had begun without one, and none became free when it needed one.")
+        .hint("Retry the transaction.")
+}
+
 /// A notice, for a transaction that lost with `error` after running for long.
 pub fn running_again(error: &Diagnostic, after: Duration) -> Diagnostic {
     let seconds = after.as_secs_f32();

@@ -222,6 +222,8 @@ pub(crate) enum Fallback {
     /// Its client has sent something that only a backend serves.
     Message,
     Size,
+    /// It had written when a replication slot was made.
+    NewSlot,
     LaneStalled,
     LaneEnded,
 }
@@ -232,6 +234,7 @@ impl Fallback {
             Self::Refused(reason) => reason.name(),
             Self::Message => "message",
             Self::Size => "size",
+            Self::NewSlot => "new_slot",
             Self::LaneStalled => "lane_stalled",
             Self::LaneEnded => "lane_ended",
         }

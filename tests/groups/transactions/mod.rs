@@ -21,6 +21,7 @@ pub mod lane_backend;
 mod lane_bypasses;
 mod lane_locks;
 mod lane_parses;
+mod lane_returns;
 mod lane_rules;
 mod lane_run_ahead;
 mod libraries;

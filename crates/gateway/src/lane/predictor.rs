@@ -4,6 +4,7 @@
 //! for a while, which doubles each time that one tries again and falls back too.
 
 use std::hash::{BuildHasher, Hash};
+use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
 
@@ -22,7 +23,7 @@ const DEBT_ALLOWED: u8 = 8;
 const DEBT_MAX: u8 = DEBT_ALLOWED + 10;
 
 /// Stands for a first statement, together with who runs it.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Opening(u64);
 
 impl Opening {
@@ -40,6 +41,7 @@ struct Record {
     opening: Opening,
     debt: u8,
     to_skip: u16,
+    charged_at: Duration,
 }
 
 pub struct Predictor {
@@ -72,12 +74,26 @@ impl Predictor {
         admits
     }
 
-    pub fn fell_back(&mut self, opening: Opening, was_slow: bool) {
+    /// Whether those that begin so fall back too often to be welcome, apart from a try now and then.
+    pub fn distrusts(&self, opening: Opening) -> bool {
+        let record = &self.records[opening.slot()];
+        record.opening == opening && record.debt > DEBT_ALLOWED
+    }
+
+    /// Lets the next one try, unless one has fallen back after `time`.
+    pub fn forgive_up_to(&mut self, opening: Opening, time: Duration) {
+        let record = &mut self.records[opening.slot()];
+        if record.opening == opening && record.charged_at <= time {
+            record.to_skip = 0;
+        }
+    }
+
+    pub fn fell_back(&mut self, opening: Opening, was_slow: bool, now: Duration) {
         let record = &mut self.records[opening.slot()];
         let before = if record.opening == opening { record.debt } else { 0 };
         let debt = DEBT_MAX.min(before + if was_slow { SLOW_DEBT } else { FALLBACK_DEBT });
         let to_skip = (1 << debt.saturating_sub(DEBT_ALLOWED)) - 1;
-        *record = Record { opening, debt, to_skip };
+        *record = Record { opening, debt, to_skip, charged_at: now };
     }
 }
 
@@ -92,7 +108,7 @@ mod tests {
             if predictor.admits(opening) {
                 entered += 1;
                 if entered % period == 0 {
-                    predictor.fell_back(opening, false);
+                    predictor.fell_back(opening, false, Duration::ZERO);
                 }
             }
         }

@@ -72,7 +72,7 @@ impl<C> Role<C> {
 
 impl<B, C: Clone> Pool<B, C> {
     /// Whether any role has been short of backends for long enough to evict.
-    pub fn is_starved(&self, now: Duration) -> bool {
+    pub(super) fn is_starved(&self, now: Duration) -> bool {
         let mut shortages = self.waiting.iter().filter_map(|id| self.roles[id].short_since);
         shortages.any(|since| now.saturating_sub(since) >= STARVED_AFTER)
     }

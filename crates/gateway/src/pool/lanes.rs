@@ -5,10 +5,16 @@
 
 use std::time::Duration;
 
-use super::{Grant, LeaseId, Pool, Purpose, Role, RoleId};
+use super::{Grant, LeaseId, Pool, Purpose, Role, RoleId, Usage};
 
 /// Lanes of one loop, of which one role may have eight.
 const LANES_MAX: usize = 9;
+
+/// A lane that has gone unused for this long is closed.
+const UNUSED_MAX: Duration = Duration::from_secs(30);
+
+/// The same while a role is starved of backends. The next transaction that wants it starts it again.
+const UNUSED_MAX_IN_A_SHORTAGE: Duration = Duration::from_millis(100);
 
 /// Passes for each statement that may run on a backend. A lane gains from a batch, where backends lose.
 const PASSES_PER_RUNNING: usize = 16;
@@ -25,12 +31,28 @@ impl LeaseId {
     pub const PASS: Self = Self(usize::MAX);
 }
 
-impl<B, C> Pool<B, C> {
-    /// With half the pool pinned, this leaves a quarter to transactions that fall back.
-    pub fn lanes_max(&self) -> usize {
-        LANES_MAX.min(self.limits.backends_max / 4)
+impl<B, C: Clone> Pool<B, C> {
+    /// Whether a role that has `own` of the loop's `total` lanes may start another, as [`Purpose::Lane`].
+    /// A shortage of backends does not count: without a lane it might never end.
+    pub fn may_start_lane(&self, own: usize, total: usize) -> bool {
+        // With half the pool pinned, this leaves a quarter to transactions that fall back.
+        let limit = LANES_MAX.min(self.limits.backends_max / 4);
+        Usage { own, total, limit }.may_grow()
     }
 
+    /// Whether a lane of this role cannot start until a backend is freed.
+    pub fn lacks_room_for_lane(&self, role: RoleId) -> bool {
+        let is_queued = |it: &Role<C>| it.queue.oldest(Purpose::Lane).is_some();
+        self.is_short(role) && self.roles.get(&role).is_some_and(is_queued)
+    }
+
+    /// Whether a lane without a transaction keeps its backend.
+    pub fn keeps_lane(&self, unused_for: Duration, now: Duration) -> bool {
+        unused_for < if self.is_starved(now) { UNUSED_MAX_IN_A_SHORTAGE } else { UNUSED_MAX }
+    }
+}
+
+impl<B, C> Pool<B, C> {
     /// A transaction's later statements do not queue, so newcomers must leave room for them.
     pub(super) fn has_pass(&self, role: &Role<C>, purpose: Purpose, now: Duration) -> bool {
         let (running_max, own) = (self.limits.running_max, role.passes.running());

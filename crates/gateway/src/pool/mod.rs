@@ -9,7 +9,7 @@
 //! - `queue` orders and sheds one role's waiting transactions. Roles are served in turn.
 //! - `patience` learns how long clients will wait.
 //! - `eviction` takes backends back.
-//! - `lanes` admits transactions that need no backend of their own.
+//! - `lanes` admits transactions that need no backend of their own, and `routing` picks them.
 
 mod admission;
 mod eviction;
@@ -18,6 +18,7 @@ mod load;
 mod login_throttle;
 mod patience;
 mod queue;
+mod routing;
 mod share;
 mod shedding;
 
@@ -33,8 +34,10 @@ use self::load::Load;
 pub use self::login_throttle::Entry;
 pub use self::patience::{Patience, QUEUE_LENGTH_MIN};
 use self::queue::{Position, Queue, Waiter};
+pub use self::routing::Blame;
 pub use self::share::Usage;
 pub use self::shedding::HEAD_COUNT_PERIOD;
+use crate::lane::Predictor;
 use crate::{Overload, PoolStats};
 
 /// A statement that has run this long is waiting for something, or is long enough for the kernel
@@ -114,14 +117,18 @@ pub struct Ticket {
 /// refused one comes back for another, far dearer, round of SCRAM.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Purpose {
+    /// A lane starts. That is the cure for a shortage of backends, so it must not wait for the end of one.
+    Lane,
     /// It only prepares statements while its role is short of backends. Its client may hold the lock
     /// that they all wait for, on another connection.
     Prepare,
     /// It leaves a lane with row locks, whose waiters may have all of its role's backends.
     Holder,
     Login,
-    /// The whole group waits for a transaction that has the turn at a hot row. One that leaves a lane has queued already.
+    /// The whole group waits for a transaction that has the turn at a hot row.
     Turn,
+    /// It leaves a lane without locks, and has queued already.
+    TakeOver,
     /// A transaction that goes ahead of a crowd. See [`Pool::is_regular`].
     Regular,
     Transaction,
@@ -233,6 +240,7 @@ pub struct Pool<B, C> {
     load: Load,
     passes: Load,
     later_statements: Load,
+    predictor: Predictor,
     connecting: usize,
     pinned: usize,
     committing: usize,
@@ -251,6 +259,7 @@ impl<B, C: Clone> Pool<B, C> {
             load: Load::default(),
             passes: Load::default(),
             later_statements: Load::default(),
+            predictor: Predictor::default(),
             connecting: 0,
             pinned: 0,
             committing: 0,
@@ -458,6 +467,8 @@ impl<B, C: Clone> Pool<B, C> {
         for id in self.waiting.clone() {
             let is_moving = self.role(id).is_moving(now);
             let shed = self.role(id).queue.tick(is_moving, now);
+            let overdue = self.role(id).take_overdue_from_lanes(now);
+            orders.extend(overdue.into_iter().map(|it| (it, Order::Shed(Overload::Crowd))));
             self.role(id).queue.login_throttle.count_refusals(shed.len());
             orders.extend(shed.into_iter().map(|(client, cause)| (client, Order::Shed(cause))));
             self.note_shortage(id, now);
@@ -588,6 +599,8 @@ impl<B, C: Clone> Pool<B, C> {
 
 #[cfg(test)]
 mod fairness_tests;
+#[cfg(test)]
+mod kiosk_simulation;
 #[cfg(test)]
 mod simulation;
 #[cfg(test)]

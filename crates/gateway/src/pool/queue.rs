@@ -5,6 +5,7 @@
 //! before it keep that service. If the others wait too long, the oldest are shed and the newest
 //! are served, so that what gets through does so without waiting.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use super::login_throttle::LoginThrottle;
 use super::shedding::Shedding;
 use super::{PoolLimits, Purpose, QUEUE_LENGTH_MIN, User};
 use crate::Overload;
+use crate::lane::Opening;
 
 /// A crowd gets a turn after being passed over this many times, so that nobody is shut out.
 const PASSED_OVER_MAX: usize = 7;
@@ -36,6 +38,9 @@ pub struct Queue<C> {
     pub waiters: BTreeMap<Position, Waiter<C>>,
     /// Those of them that ask only for a pass.
     for_lanes: BTreeSet<Position>,
+    /// Those that would take a pass in place of a backend, by how they begin, and the reverse.
+    hopefuls: BTreeMap<Opening, BTreeSet<Position>>,
+    openings: BTreeMap<Position, Opening>,
     spared: usize,
     next_number: u64,
     regulars: usize,
@@ -49,6 +54,8 @@ impl<C> Queue<C> {
             shedding: Shedding::new(limits.queue_wait_max, limits.queue_spared),
             waiters: BTreeMap::new(),
             for_lanes: BTreeSet::new(),
+            hopefuls: BTreeMap::new(),
+            openings: BTreeMap::new(),
             spared: limits.queue_spared,
             next_number: 0,
             regulars: 0,
@@ -77,7 +84,34 @@ impl<C> Queue<C> {
         let waiter = self.waiters.remove(&position)?;
         self.regulars -= usize::from(position.purpose == Purpose::Regular);
         self.for_lanes.remove(&position);
+        if let Some(opening) = self.openings.remove(&position)
+            && let Entry::Occupied(mut alike) = self.hopefuls.entry(opening)
+            && alike.get_mut().remove(&position)
+            && alike.get().is_empty()
+        {
+            alike.remove();
+        }
         Some(waiter)
+    }
+
+    pub fn note_hope(&mut self, position: Position, opening: Opening) {
+        self.openings.insert(position, opening);
+        self.hopefuls.entry(opening).or_default().insert(position);
+    }
+
+    pub fn hoped_openings(&self) -> Vec<Opening> {
+        self.hopefuls.keys().copied().collect()
+    }
+
+    /// Has the hopefuls that begin so wait for a pass, each in the place that it has. Returns whether there were any.
+    pub fn divert(&mut self, opening: Opening) -> bool {
+        let Some(alike) = self.hopefuls.remove(&opening) else { return false };
+        for position in alike {
+            self.openings.remove(&position);
+            self.waiters.get_mut(&position).expect("a hopeful waits").user.enters_lane = true;
+            self.for_lanes.insert(position);
+        }
+        true
     }
 
     /// Removes a waiter that is getting its backend.
@@ -94,7 +128,12 @@ impl<C> Queue<C> {
         let first @ (&Position { purpose, number }, _) = self.waiters.first_key_value()?;
         let Some(other) = self.oldest(Purpose::Transaction) else { return Some(first) };
         let goes_first = match purpose {
-            Purpose::Prepare | Purpose::Holder | Purpose::Login | Purpose::Turn => true,
+            Purpose::Lane
+            | Purpose::Prepare
+            | Purpose::Holder
+            | Purpose::Login
+            | Purpose::Turn
+            | Purpose::TakeOver => true,
             Purpose::Regular if self.favors_regulars(now) => self.may_pass_over(),
             Purpose::Regular | Purpose::Transaction => number < other.0.number,
         };
@@ -135,7 +174,7 @@ impl<C> Queue<C> {
         shed
     }
 
-    fn oldest(&self, purpose: Purpose) -> Option<(&Position, &Waiter<C>)> {
+    pub fn oldest(&self, purpose: Purpose) -> Option<(&Position, &Waiter<C>)> {
         let at = |number| Position { purpose, number };
         self.waiters.range(at(0)..=at(u64::MAX)).next()
     }

@@ -20,8 +20,8 @@ use super::balance::Placement;
 use super::budget::Share;
 use super::directory::{Listed, LocksOutlastLease};
 use super::event_loop::{EventLoop, Seat};
-use super::lanes::{Holdings, Visit};
-use super::lease::{Lease, PoolRole, Refusal, Standby};
+use super::lanes::{Detour, Holdings, Visit};
+use super::lease::{Lease, PoolRole, Refusal, Room, Standby};
 use super::lock_waits::TableLock;
 use super::login::{self, Admitted, Doubt, Stream};
 use super::meter::{Meter, Reading};
@@ -125,6 +125,7 @@ pub(super) struct Client<'a> {
     lease: Option<Lease>,
     /// The lane that its transaction is in.
     pub lane: Option<Visit>,
+    pub detour: Detour,
     pub holdings: Holdings,
     /// The fence of the write set that it has handed off. Dropping this lifts it.
     fence: Option<Fence>,
@@ -186,6 +187,7 @@ impl<'a> Client<'a> {
             overtaking: None,
             lease,
             lane: None,
+            detour: Detour::default(),
             holdings: Holdings::default(),
             fence: None,
             locks: None,
@@ -274,9 +276,16 @@ impl<'a> Client<'a> {
         let mut purpose = self.purpose();
         let mut precedence = self.contender.precedence.take();
         loop {
-            let taking = pin!(Lease::take(self.seat, role, purpose));
+            let opening = self.detour.take_hope();
+            let taking = pin!(Lease::take_or_pass(self.seat, role, purpose, opening));
             let mut standby = match self.in_pools_queue(taking).await {
-                Some(Ok(leased)) => Standby::new(leased),
+                Some(Ok(Room::InBackend(leased))) => Standby::new(leased),
+                Some(Ok(Room::InLane(pass))) => {
+                    return Box::pin(self.return_to_lane(role, pass)).await;
+                }
+                Some(Err(Refusal::Shed(_))) if self.conversation.has_run_in_lane() => {
+                    return self.conversation.give_up_take_over();
+                }
                 Some(Err(Refusal::Shed(cause))) => return self.shed(cause),
                 Some(Err(Refusal::Failed(error))) => return self.conversation.close(Some(&error)),
                 None => return,
@@ -291,6 +300,7 @@ impl<'a> Client<'a> {
                 purpose = Purpose::Transaction;
                 continue;
             }
+            self.detour = Detour::default();
             self.lease(standby.begin());
             if purpose == Purpose::Prepare || self.contender.has_put_off_turns {
                 self.conversation.mark_as_spare();
@@ -507,7 +517,9 @@ impl<'a> Client<'a> {
         let since = self.shed_at.unwrap_or(self.logged_in_at);
         if self.holdings.has_locks() {
             Purpose::Holder
-        } else if self.contender.goes_first() || self.conversation.has_run_in_lane() {
+        } else if self.conversation.has_run_in_lane() {
+            Purpose::TakeOver
+        } else if self.contender.goes_first() {
             Purpose::Turn
         } else if self.seat.home.pool.borrow().is_short(self.role)
             && self.conversation.can_use_spare()
@@ -532,6 +544,7 @@ impl<'a> Client<'a> {
     /// It has lost its place in the pool's queue.
     pub(super) fn shed(&mut self, cause: Overload) {
         self.turn_away(cause);
+        self.detour = Detour::default();
         let now = now();
         self.shed_at = Some(now);
         if self.counted_at.is_none_or(|at| now - at >= HEAD_COUNT_PERIOD) {

@@ -12,6 +12,7 @@ use super::backend_socket::BackendSocket;
 use super::event_loop::{EventLoop, Mailbox, Seat};
 use super::now;
 use crate::conversation::Backend;
+use crate::lane::Opening;
 use crate::pool::{Activity, Grant, LeaseId, Purpose, RoleId, RoleKey, Ticket, User};
 use crate::{Overload, Stage};
 
@@ -48,6 +49,12 @@ impl PoolRole {
     fn user(&self) -> User {
         User { role: self.id, key: self.key, is_superuser: self.is_superuser, enters_lane: false }
     }
+}
+
+#[expect(clippy::large_enum_variant, reason = "a box would cost each transaction an allocation")]
+pub enum Room<'a> {
+    InBackend((Lease, Box<Backend>)),
+    InLane(LanePass<'a>),
 }
 
 pub enum Refusal {
@@ -130,8 +137,30 @@ impl Lease {
         role: &PoolRole,
         purpose: Purpose,
     ) -> Result<(Self, Box<Backend>), Refusal> {
-        let admitted = await_admission(seat, role.user(), purpose).await;
-        let (Grant { lease: id, backend }, since) = admitted.map_err(Refusal::Shed)?;
+        let admitted = await_admission(seat, role.user(), purpose, None).await;
+        Self::open(seat, role, admitted.map_err(Refusal::Shed)?).await
+    }
+
+    /// Like [`Self::take`], but a transaction that has an opening for a lane may get a pass instead.
+    pub async fn take_or_pass<'a>(
+        seat: &'a Seat,
+        role: &PoolRole,
+        purpose: Purpose,
+        opening: Option<Opening>,
+    ) -> Result<Room<'a>, Refusal> {
+        match await_admission(seat, role.user(), purpose, opening).await.map_err(Refusal::Shed)? {
+            (Grant { lease: LeaseId::PASS, .. }, _) => {
+                Ok(Room::InLane(LanePass { home: &seat.home, role: role.id }))
+            }
+            granted => Self::open(seat, role, granted).await.map(Room::InBackend),
+        }
+    }
+
+    async fn open(
+        seat: &Seat,
+        role: &PoolRole,
+        (Grant { lease: id, backend }, since): (Grant<Pooled>, Duration),
+    ) -> Result<(Self, Box<Backend>), Refusal> {
         let (home, mailbox) = (seat.home.clone(), seat.mailbox.clone());
         let place =
             PoolSlot { home, mailbox, id, role: role.id, since: Some(since), given_back: None };
@@ -239,7 +268,7 @@ pub struct LanePass<'a> {
 impl<'a> LanePass<'a> {
     /// There is none for a client that is shed.
     pub async fn take(seat: &'a Seat, role: &PoolRole, purpose: Purpose) -> Result<Self, Overload> {
-        await_admission(seat, User { enters_lane: true, ..role.user() }, purpose).await?;
+        await_admission(seat, User { enters_lane: true, ..role.user() }, purpose, None).await?;
         Ok(Self { home: &seat.home, role: role.id })
     }
 }
@@ -275,9 +304,13 @@ async fn await_admission(
     seat: &Seat,
     user: User,
     purpose: Purpose,
+    opening: Option<Opening>,
 ) -> Result<(Grant<Pooled>, Duration), Overload> {
     let (home, asked) = (&seat.home, now());
     let requested = home.pool.borrow_mut().request(user, purpose, seat.mailbox.clone(), asked);
+    if let (Err(ticket), Some(opening)) = (&requested, opening) {
+        home.pool.borrow_mut().note_hope_for_lane(*ticket, opening);
+    }
     home.admit(asked);
     let (grant, since) = match requested {
         Ok(grant) => (grant, asked),

@@ -217,6 +217,7 @@ impl Conversation {
             None if self.parse_for_lane_in(message.unread).is_some() => {
                 return Step::Wait(Need::Backend);
             }
+            None if self.has_lane_written_before_slot() => self.fall_back(Fallback::NewSlot),
             None => self.fall_back(Fallback::Message),
         }
         Step::Again
@@ -391,6 +392,30 @@ impl Conversation {
         (self.lane, self.need) = (None, Need::Nothing);
         if !self.retry(Some(Cause::Preempted), &error) {
             self.doom(error, self.is_in_lane_block());
+        }
+    }
+
+    /// Rolls back a transaction that has waited too long for a backend to take it over.
+    pub fn give_up_take_over(&mut self) {
+        (self.lane, self.need) = (None, Need::Nothing);
+        let error = errors::not_taken_over();
+        if !self.retry(Some(Cause::Evicted), &error) {
+            self.doom(error, self.is_in_lane_block());
+        }
+    }
+
+    /// Whether the transaction has fallen back with nothing for a backend to take over.
+    pub fn has_left_lane_unused(&self) -> bool {
+        let is_unused = |it: &LaneTransaction| {
+            matches!(it.state, State::FallingBack(_)) && it.continuation().is_none()
+        };
+        self.lane.as_deref().is_some_and(is_unused)
+    }
+
+    /// Lets such a transaction begin anew.
+    pub fn forget_unused_lane(&mut self) {
+        if self.has_left_lane_unused() {
+            self.lane = None;
         }
     }
 

@@ -25,13 +25,12 @@ use tokio::sync::oneshot;
 pub use self::activity::{LaneActivity, LaneProgress};
 pub use self::locks::Holdings;
 use self::scheduling::BusyLanes;
-pub use self::visit::Visit;
+pub use self::visit::{Detour, Visit};
 use super::event_loop::EventLoop;
 use super::lease::PoolRole;
 use crate::PoolStats;
 use crate::conversation::Backend;
 use crate::lane::{Answer, Multiplexer, Predictor, Question};
-use crate::pool::Usage;
 use crate::stats::Fallback;
 
 /// A lane that has gone unused for this long makes way for another.
@@ -40,7 +39,6 @@ const REPLACED_AFTER: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct Lanes {
     all: RefCell<Vec<Rc<Lane>>>,
-    predictor: RefCell<Predictor>,
     /// Keeps behind their barriers the statements whose results have mostly not counted.
     stale_shapes: RefCell<Predictor>,
     busy: BusyLanes,
@@ -86,16 +84,14 @@ impl Lanes {
             return lane.is_open().then(|| lane.clone());
         }
         let own = all.iter().filter(|it| it.role.id == role.id).count();
-        let pool = home.pool.borrow();
-        if !(Usage { own, total: all.len(), limit: pool.lanes_max() }).may_grow() {
-            let oldest = all.iter().min_by_key(|it| it.used_at.get());
-            oldest.filter(|it| it.unused_for(now) >= REPLACED_AFTER).inspect(|it| it.retire());
-        } else if !pool.is_short(role.id) && !pool.is_starved(now) {
+        if home.pool.borrow().may_start_lane(own, all.len()) {
             let lane = Rc::new(Lane::new(role, session, now));
             all.push(lane.clone());
             tokio::task::spawn_local(task::run(lane.clone(), home.clone()));
             return Some(lane);
         }
+        let oldest = all.iter().min_by_key(|it| it.used_at.get());
+        oldest.filter(|it| it.unused_for(now) >= REPLACED_AFTER).inspect(|it| it.retire());
         None
     }
 

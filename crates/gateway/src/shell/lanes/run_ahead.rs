@@ -31,7 +31,7 @@ impl Client<'_> {
             stats.lane_runs_ahead += 1;
         } else {
             stats.lane_runs_in_vain += 1;
-            home.lanes.stale_shapes.borrow_mut().fell_back(shape, false);
+            home.lanes.stale_shapes.borrow_mut().fell_back(shape, false, now());
         }
         true
     }

@@ -28,18 +28,14 @@ const PATIENCE: Duration = Duration::from_millis(100);
 /// The same while the lane's backend starts.
 const START_PATIENCE: Duration = Duration::from_secs(2);
 
-/// A lane that has gone unused for this long is closed.
-const IDLE_TIME_MAX: Duration = Duration::from_secs(30);
-
 /// How long a lane that has ended keeps another from taking its place.
 const REOPEN_PAUSE: Duration = Duration::from_secs(1);
 
 pub async fn run(lane: Rc<Lane>, home: Rc<EventLoop>) {
     let seat = Seat::take(home.clone()).await;
-    // It goes ahead of those who queue for passes, since the holders of those wait for it.
     let leased = tokio::select! {
         biased;
-        leased = Lease::take(&seat, &lane.role, Purpose::Turn) => leased,
+        leased = Lease::take(&seat, &lane.role, Purpose::Lane) => leased,
         never = lane.watch_start(&home) => match never {},
     };
     if let Ok((mut lease, _)) = leased {
@@ -60,7 +56,7 @@ impl Lane {
         let deadline = now() + START_PATIENCE;
         loop {
             sleep(PATIENCE).await;
-            if now() >= deadline || home.pool.borrow().is_short(self.role.id) {
+            if now() >= deadline || home.pool.borrow().lacks_room_for_lane(self.role.id) {
                 self.multiplexer
                     .borrow_mut()
                     .iter_mut()
@@ -126,7 +122,11 @@ impl Lane {
         let multiplexer = multiplexer.as_mut().expect("the backend serves");
         let mut scratch = seat.home.scratch.borrow_mut();
         while let Poll::Ready(count) = socket.process.poll_read(cx, &mut scratch)? {
-            self.is_stalled.set(false);
+            if self.is_stalled.take() {
+                self.used_at.set(now());
+                seat.home.pool.borrow_mut().note_lane_is_back(self.role.id);
+                seat.home.admit(now());
+            }
             let deliver = |it: Waiter, answer| drop(it.client.map(|it| it.send(Ok(answer))));
             if multiplexer.receive(&scratch[..count], deliver).map_err(io::Error::other)? {
                 seat.home.rouse();
@@ -150,7 +150,7 @@ impl Lane {
         let multiplexer = multiplexer.as_mut().expect("the backend serves");
         self.dismiss_overdue(multiplexer, now);
         multiplexer.release_snapshots();
-        let unused_max = if home.pool.borrow().is_starved(now) { PATIENCE } else { IDLE_TIME_MAX };
-        multiplexer.is_in_use() || !self.is_retired.get() && self.unused_for(now) < unused_max
+        multiplexer.is_in_use()
+            || !self.is_retired.get() && home.pool.borrow().keeps_lane(self.unused_for(now), now)
     }
 }
