@@ -39,12 +39,12 @@ impl ClaimSet {
 
     /// Whether it holds a claim that conflicts with this one.
     pub fn has_rival(&self, claim: Claim) -> bool {
-        let Some(at) = self.starts.partition_point(|&start| start <= claim.key()).checked_sub(1)
-        else {
-            return false;
-        };
+        self.claim_on(claim.key()).is_some_and(|it| claim.conflicts_with(it))
+    }
+
+    pub fn claim_on(&self, key: Key) -> Option<Claim> {
+        let at = self.starts.partition_point(|&start| start <= key).checked_sub(1)?;
         let chunk = &self.chunks[at];
-        let found = chunk.binary_search_by_key(&claim.key(), |it| it.key());
-        found.is_ok_and(|at| claim.conflicts_with(chunk[at]))
+        Some(chunk[chunk.binary_search_by_key(&key, |it| it.key()).ok()?])
     }
 }

@@ -53,6 +53,26 @@ impl Segment {
         }
     }
 
+    /// Where this very claim was last committed.
+    pub fn find(&self, claim: Claim) -> Option<Position> {
+        match &self.records {
+            Records::Generation(it) => it.records.get(&claim).copied(),
+            Records::Job(it) => (it.claim_on(claim.key()) == Some(claim)).then_some(self.last),
+        }
+    }
+
+    /// Like [`Self::records`], in the order of the claims.
+    pub fn sorted_records(&self) -> Box<dyn Iterator<Item = (Claim, Position)> + '_> {
+        match &self.records {
+            Records::Generation(_) => {
+                let mut records: Vec<_> = self.records().collect();
+                records.sort_unstable();
+                Box::new(records.into_iter())
+            }
+            Records::Job(_) => self.records(),
+        }
+    }
+
     /// Each claim with the position at which it was committed, in no particular order.
     pub fn records(&self) -> Box<dyn Iterator<Item = (Claim, Position)> + '_> {
         match &self.records {
@@ -163,9 +183,9 @@ impl History {
         self.escalations.iter().rev().take_while(move |it| it.position > since)
     }
 
-    /// All that is remembered, as of position `now`.
-    pub fn segments(&self, now: Position) -> Vec<Segment> {
-        let generations = self.window.share(now).into_iter();
+    /// All that is remembered, as of position `now`. Claims that are not `wanted` may be left out.
+    pub fn segments(&self, now: Position, wanted: Option<&[Claim]>) -> Vec<Segment> {
+        let generations = self.window.share(now, wanted).into_iter();
         let generations = generations.map(|(last, it)| (last, Records::Generation(it)));
         let jobs = self.jobs.iter().map(|(at, claims)| (*at, Records::Job(claims.clone())));
         generations.chain(jobs).map(|(last, records)| Segment { last, records }).collect()

@@ -96,8 +96,10 @@ impl Certifier {
 
     /// Every claim that is remembered. With [`escalations_after`](Self::escalations_after) and all
     /// that [`take_forgotten`](Self::take_forgotten) has given, that is every claim ever committed.
-    pub fn segments(&self) -> Vec<Segment> {
-        self.claims.segments(self.position)
+    ///
+    /// If some are `wanted`, others may be left out. It then takes no longer than to certify those.
+    pub fn segments(&self, wanted: Option<&[Claim]>) -> Vec<Segment> {
+        self.claims.segments(self.position, wanted)
     }
 
     pub fn escalations_after(&self, since: Position) -> impl Iterator<Item = &Escalation> {

@@ -70,13 +70,24 @@ impl<K: Eq + Hash, V> Window<K, V> {
     }
 
     /// Every generation as of position `now`, each with a position that no record of it lies after.
-    pub fn share(&self, now: Position) -> Vec<(Position, Arc<Generation<K, V>>)>
+    /// Only the newest is copied, and of that only the `wanted` records, if those are named.
+    pub fn share(
+        &self,
+        now: Position,
+        wanted: Option<&[K]>,
+    ) -> Vec<(Position, Arc<Generation<K, V>>)>
     where
         K: Clone,
         V: Clone,
     {
         let lasts = std::iter::once(now).chain(self.generations().map(|it| it.after));
-        let newest = Arc::new(self.newest.clone());
+        let Generation { after, records } = &self.newest;
+        let copy = |key: &K| Some((key.clone(), records.get(key)?.clone()));
+        let records = match wanted.filter(|it| it.len() < records.len()) {
+            Some(wanted) => wanted.iter().filter_map(copy).collect(),
+            None => records.clone(),
+        };
+        let newest = Arc::new(Generation { after: *after, records });
         lasts.zip(std::iter::once(newest).chain(self.full.iter().cloned())).collect()
     }
 

@@ -4,18 +4,18 @@
 //! an old transaction its commit, and nothing more.
 
 use std::collections::VecDeque;
-use std::fs::{self, File};
-use std::io::{self, BufReader, BufWriter, Read, Write};
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use interlock_certifier::{FORGOTTEN_CLAIMS_MAX, Forgotten, Segment};
-use interlock_writeset::{Claim, Position};
+use interlock_certifier::{FORGOTTEN_CLAIMS_MAX, Forgotten};
+use interlock_writeset::Position;
 use parking_lot::Mutex;
 
+use super::stored::{SegmentFile, Stored};
 use crate::Failure;
 use crate::postgres::Connection;
 use crate::state::Shared;
@@ -27,75 +27,6 @@ const OLDEST_AGE_SQL: &str = "
     SELECT coalesce(extract(epoch FROM clock_timestamp() - min(xact_start)), 0)
     FROM pg_stat_get_activity(NULL)
     WHERE backend_type = 'client backend' AND usesysid <> session_user::regrole";
-
-/// A segment of history, in memory or on disk.
-#[derive(Clone)]
-pub enum Stored {
-    Memory(Segment),
-    Disk(Arc<SegmentFile>),
-}
-
-/// A claim and a position for each record. Dropping it removes the file.
-pub struct SegmentFile {
-    last: Position,
-    path: PathBuf,
-    records: u64,
-}
-
-const RECORD_BYTES: u64 = 16;
-
-impl Stored {
-    pub fn last(&self) -> Position {
-        match self {
-            Self::Memory(segment) => segment.last,
-            Self::Disk(file) => file.last,
-        }
-    }
-
-    fn disk_bytes(&self) -> u64 {
-        if let Self::Disk(file) = self { file.records * RECORD_BYTES } else { 0 }
-    }
-
-    /// Shows `look` each claim and where it was committed, until it finds something.
-    pub fn search<T>(
-        &self,
-        mut look: impl FnMut(Claim, Position) -> Option<T>,
-    ) -> io::Result<Option<T>> {
-        let file = match self {
-            Self::Memory(it) => return Ok(it.records().find_map(|(claim, at)| look(claim, at))),
-            Self::Disk(file) => file,
-        };
-        let mut reader = BufReader::with_capacity(1 << 16, File::open(&file.path)?);
-        let mut record = [[0; 8]; 2];
-        for _ in 0..file.records {
-            reader.read_exact(record.as_flattened_mut())?;
-            let found = look(Claim::from_bytes(record[0]), Position(u64::from_le_bytes(record[1])));
-            if found.is_some() {
-                return Ok(found);
-            }
-        }
-        Ok(None)
-    }
-}
-
-impl SegmentFile {
-    fn write(segment: &Segment, path: PathBuf) -> io::Result<Self> {
-        let mut out = BufWriter::new(File::create(&path)?);
-        let mut file = Self { last: segment.last, path, records: 0 };
-        for (claim, at) in segment.records() {
-            out.write_all([claim.to_bytes(), at.0.to_le_bytes()].as_flattened())?;
-            file.records += 1;
-        }
-        out.flush().map(|()| file)
-    }
-}
-
-impl Drop for SegmentFile {
-    fn drop(&mut self) {
-        // Failing that, it goes at the next start.
-        let _ = fs::remove_file(&self.path);
-    }
-}
 
 #[derive(Default)]
 pub struct Archive {

@@ -7,6 +7,7 @@
 
 mod archive;
 mod search;
+mod stored;
 
 use crate::state::Shared;
 pub use archive::{Archive, keep};
@@ -44,7 +45,11 @@ pub async fn revalidate(
     let _pin = shared.archive.pin(oldest_position(set));
     for _ in 0..PASSES_MAX {
         let (since, claims) = (oldest_position(set), Probes::of(set));
-        let evidence = Evidence::gather(shared, listings).await?;
+        let wanted = claims.0.keys().copied().collect();
+        let reads_listing = |it: &Escalation| {
+            it.position > since && it.tables.iter().any(|&table| claims.writes(table))
+        };
+        let evidence = Evidence::gather_for(shared, listings, wanted, reads_listing).await?;
         let now = evidence.position();
         if let Some(verdict) = evidence.examine(move |it| claims.find_rival(it, since)).await {
             return Ok(Some(verdict));
@@ -82,6 +87,8 @@ pub async fn find_rival(
     };
     let _pin = shared.archive.pin(since);
     let rivals: FxHashSet<_> = claims.into_iter().flat_map(Claim::rivals).collect();
+    let wanted = rivals.iter().copied().collect();
+    let reads_listing = |it: &Escalation| it.position > since && it.tables.contains(&table);
     let search = move |it: &Evidence| {
         it.search(
             since,
@@ -89,7 +96,7 @@ pub async fn find_rival(
             |claim, _| rivals.contains(&claim).then(|| claim.key()),
         )
     };
-    let evidence = Evidence::gather(shared, Listings::Read).await?;
+    let evidence = Evidence::gather_for(shared, Listings::Read, wanted, reads_listing).await?;
     Ok(evidence.examine(search).await.unwrap_or(Some(table)))
 }
 
@@ -109,8 +116,12 @@ impl Probes {
         Self(probes)
     }
 
+    fn writes(&self, table: Key) -> bool {
+        self.0.contains_key(&Claim::exclusive(table))
+    }
+
     fn find_rival(&self, evidence: &Evidence, since: Position) -> Option<Verdict> {
-        let writes_table = |table| self.0.contains_key(&Claim::exclusive(table));
+        let writes_table = |table| self.writes(table);
         let found = evidence.search(since, writes_table, |rival, winner| {
             let &(_, claim) = self.0.get(&rival).filter(|(since, _)| winner > *since)?;
             Some(Verdict::Conflict { claim, key: rival.key(), winner })

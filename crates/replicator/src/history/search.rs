@@ -1,19 +1,24 @@
 //! Every claim that was committed up to one position, wherever it is kept.
 
+use std::sync::Arc;
+
 use interlock_certifier::Escalation;
 use interlock_peer::Peer;
 use interlock_writeset::{Claim, JobId, Key, Position};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::archive::Stored;
+use super::stored::Stored;
 use crate::command::Command;
 use crate::jobs::JobCommand;
 use crate::state::Shared;
+use crate::state_machine::StateMachine;
 use crate::{CommitError, Standing};
 
-/// Searches at once in this process. Each keeps a core busy.
-static SEARCHES: Semaphore = Semaphore::const_new(2);
+/// Evidence that exists at once in this process. Each piece keeps segments alive, and a core busy.
+/// Scans and reads of the log can take seconds, and so those who only look claims up do not queue behind them.
+static SCANS: Semaphore = Semaphore::const_new(2);
+static LOOKUPS: Semaphore = Semaphore::const_new(2);
 
 const READ_BYTES: usize = 1 << 20;
 
@@ -35,19 +40,55 @@ pub struct Evidence {
     escalations: Vec<Escalation>,
     listings: Listings,
     peer: Peer,
+    /// In ascending order. Other claims may be missing, unless there is no such list.
+    wanted: Option<Arc<[Claim]>>,
+    permit: SemaphorePermit<'static>,
 }
 
 impl Evidence {
-    /// The history as far as this member has read the log.
+    /// The whole history as far as this member has read the log.
     pub async fn gather(shared: &Shared, listings: Listings) -> Result<Self, CommitError> {
-        let machine = shared.machine().await.ok_or(CommitError::Refused(Standing::Stopped))?;
+        Self::gather_with(&SCANS, shared, listings, None).await
+    }
+
+    /// The same for a search that asks only for some claims, with which its cost grows, and hardly with the history.
+    /// It will read the listings that `reads_listing` picks.
+    pub async fn gather_for(
+        shared: &Shared,
+        listings: Listings,
+        mut wanted: Vec<Claim>,
+        reads_listing: impl Fn(&Escalation) -> bool,
+    ) -> Result<Self, CommitError> {
+        wanted.sort_unstable();
+        let evidence = Self::gather_with(&LOOKUPS, shared, listings, Some(wanted.into())).await?;
+        if listings == Listings::GiveUp || !evidence.escalations.iter().any(reads_listing) {
+            return Ok(evidence);
+        }
+        let Self { wanted, permit, .. } = { evidence };
+        drop(permit);
+        Self::gather_with(&SCANS, shared, listings, wanted).await
+    }
+
+    /// The permit comes first, so that those who queue hold nothing, and cost the thread that certifies nothing.
+    async fn gather_with(
+        permits: &'static Semaphore,
+        shared: &Shared,
+        listings: Listings,
+        wanted: Option<Arc<[Claim]>>,
+    ) -> Result<Self, CommitError> {
+        let (permit, claims) =
+            (permits.acquire().await.expect("it is never closed"), wanted.clone());
+        let remembered = shared.with_machine(move |StateMachine { certifier, .. }| {
+            let escalations = certifier.escalations_after(Position::default()).cloned().collect();
+            (certifier.position(), certifier.segments(claims.as_deref()), escalations)
+        });
+        let (position, remembered, escalations) =
+            remembered.await.ok_or(CommitError::Refused(Standing::Stopped))?;
         // Read second, so that it has all that the certifier had forgotten.
         let (floor, mut segments) = shared.archive.contents();
-        let certifier = machine.certifier;
-        segments.extend(certifier.segments().into_iter().map(Stored::Memory));
-        let escalations = certifier.escalations_after(floor).cloned().collect();
-        let (position, peer) = (certifier.position(), shared.peer.clone());
-        Ok(Self { position, floor, segments, escalations, listings, peer })
+        segments.extend(remembered.into_iter().map(Stored::Memory));
+        let peer = shared.peer.clone();
+        Ok(Self { position, floor, segments, escalations, listings, peer, wanted, permit })
     }
 
     pub fn position(&self) -> Position {
@@ -59,8 +100,7 @@ impl Evidence {
         self,
         search: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
-        let permit = SEARCHES.acquire().await;
-        let search = move || (search(&self), permit).0;
+        let search = move || search(&self);
         tokio::task::spawn_blocking(search).await.expect("a search of the history panicked")
     }
 
@@ -76,7 +116,9 @@ impl Evidence {
             return Err(Incomplete);
         }
         for segment in self.segments.iter().filter(|it| it.last() > since) {
-            let found = segment.search(|claim, at| if at > since { look(claim, at) } else { None });
+            let found = segment.search(self.wanted.as_deref(), |claim, at| {
+                if at > since { look(claim, at) } else { None }
+            });
             if let Some(found) = found.map_err(|_| Incomplete)? {
                 return Ok(Some(found));
             }
