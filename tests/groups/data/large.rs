@@ -2,6 +2,8 @@
 
 use interlock_tests::{Group, Load, Session, optimistic_groups, wait_until};
 
+use crate::transactions::lane::lane_statements;
+
 /// More rows than fit in one piece, with more claims than fit in a write set.
 const MANY: u64 = 100_000;
 
@@ -175,6 +177,43 @@ fn a_transaction_that_is_older_than_the_history_commits_unless_it_conflicts() {
         other.run("UPDATE filler SET id = id WHERE id = 1");
         std::fs::read_dir(&archive).unwrap().count() == 0
     });
+}
+
+#[test]
+fn hundreds_of_old_transactions_commit_at_once_without_a_copy_of_the_history_each() {
+    optimistic_groups();
+    let group = Group::start_with(2, &["clients.force_lanes=true", "clients.loops=1"]);
+    group.run(
+        "CREATE TABLE filler (id int PRIMARY KEY); INSERT INTO filler SELECT generate_series(1, 64000);
+         CREATE TABLE seat (id int PRIMARY KEY)",
+    );
+    let begin = |seat| {
+        let kiosk = group.session(1);
+        wait_until("it has begun in a lane", || {
+            let before = lane_statements(&group);
+            for sql in ["ROLLBACK", "BEGIN", &format!("INSERT INTO seat VALUES ({seat})")] {
+                kiosk.run(sql);
+            }
+            lane_statements(&group) > before
+        });
+        kiosk
+    };
+    let kiosks: Vec<_> = (0..300).map(begin).collect();
+    group.synchronized(2).run("INSERT INTO seat VALUES (0)");
+    outlast_the_history(&group, &group.synchronized(2));
+
+    let peak_megabytes = || {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", group.status(1).pid));
+        let status = status.unwrap();
+        let kilobytes = status.split("VmHWM:").nth(1).and_then(|it| it.split_whitespace().next());
+        kilobytes.unwrap().parse::<usize>().unwrap() >> 10
+    };
+    let before = peak_megabytes();
+    let commits: Vec<_> = kiosks.iter().map(|it| it.send("COMMIT")).collect();
+    let losers = commits.into_iter().enumerate().filter_map(|(at, it)| it.wait().err().map(|_| at));
+    assert_eq!(losers.collect::<Vec<_>>(), [0]);
+    // A copy took 2 MB.
+    assert!(peak_megabytes() < before + kiosks.len() / 2, "{before}, {}", peak_megabytes());
 }
 
 /// Autovacuum is kept out of it, so that only the commit can have reclaimed anything.
