@@ -93,6 +93,8 @@ pub struct Limits {
     /// Long messages, either way, and prepared statements of all clients together. A client that adds to them
     /// past this is closed.
     pub held_bytes_max: usize,
+    /// Statements that one lane knows. Past it, it forgets the one that has gone unused for longest.
+    pub lane_statements_max: usize,
 }
 
 impl Default for Limits {
@@ -109,6 +111,7 @@ impl Default for Limits {
             queue_spared: 512,
             message_bytes_max: 256 << 20,
             held_bytes_max: 1 << 30,
+            lane_statements_max: 512,
         }
     }
 }

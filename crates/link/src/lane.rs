@@ -28,8 +28,10 @@ pub enum Duty<'a> {
 /// A transaction that leaves its lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Continuation<'a> {
-    /// The [`Done::exported`] of its snapshot, or nothing if its first statement has fallen back.
+    /// The [`Done::exported`] of its start, or nothing if its first statement has fallen back.
     pub snapshot: &'a [u8],
+    /// Its [`Buffer::horizon`].
+    pub horizon: &'a [u8],
     pub began: Timestamp,
     /// What came with the [`Reply::FallBack`], if there was one.
     pub drawn: &'a [u8],
@@ -39,8 +41,29 @@ pub struct Continuation<'a> {
     pub locks: Option<HeldLocks>,
     /// Those of them that only its next statement has asked for, as an encoded list of [`Lock`](crate::Lock).
     pub spare_locks: &'a [u8],
-    /// The [`Done::statement_snapshot`] of its next statement, if that has asked for locks in the lane.
-    pub statement_snapshot: &'a [u8],
+    /// Its next statement, if that has asked for locks in the lane.
+    #[serde(borrow)]
+    pub waiter: Option<Waiter<'a>>,
+}
+
+/// A statement that has run, and is to run again with the same snapshot. That is right only while it
+/// holds the tables that it has used, so neither comes without the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waiter<'a> {
+    snapshot: &'a [u8],
+    #[serde(serialize_with = "codec::as_bytes")]
+    written: &'a [u8],
+}
+
+impl<'a> Waiter<'a> {
+    pub fn of(run: &Done<'a>) -> Self {
+        Self { snapshot: run.statement_snapshot, written: run.written }
+    }
+
+    /// Its [`Done::statement_snapshot`], and the [`Done::written`] that names its tables.
+    pub fn snapshot_and_log(self) -> (&'a [u8], &'a [u8]) {
+        (self.snapshot, self.written)
+    }
 }
 
 /// Numbers a request. Its reply has the same number.
@@ -126,7 +149,7 @@ pub struct Done<'a> {
     /// The snapshot in the form that a [`Continuation`] takes. It is empty if an earlier reply had the same.
     #[serde(serialize_with = "codec::as_bytes")]
     pub exported: &'a [u8],
-    /// Likewise the statement's own, if it is at READ COMMITTED and needs locks.
+    /// Likewise the statement's own, if it is at READ COMMITTED and has written or locked a row.
     #[serde(serialize_with = "codec::as_bytes")]
     pub statement_snapshot: &'a [u8],
     /// The position that the snapshot sees, at which the transaction counts as having begun.
@@ -229,6 +252,7 @@ pub struct Buffer {
     parts: Vec<u8>,
     has_written: bool,
     written: Vec<u8>,
+    horizon: Vec<u8>,
 }
 
 impl Buffer {
@@ -241,6 +265,14 @@ impl Buffer {
         }
         self.parts.extend_from_slice(done.parts);
         self.written.extend_from_slice(done.written);
+        if self.horizon.is_empty() {
+            self.horizon.extend_from_slice(done.statement_snapshot);
+        }
+    }
+
+    /// The first [`Done::statement_snapshot`], which keeps all the versions that its log names.
+    pub fn horizon(&self) -> &[u8] {
+        &self.horizon
     }
 
     /// For [`Run::written`].

@@ -90,7 +90,7 @@ fn no_loop_of_the_extensions_imports_is_large() {
         let module = ["/mod.rs", "/lib.rs", ".rs"].iter().find_map(|it| file.strip_suffix(it));
         (module.unwrap().replace('/', "::"), read(path))
     }));
-    assert!(imports(&modules, "crate::hooks").contains("crate::commit"));
+    assert!(imports(&modules, "crate::hooks::transactions").contains("crate::commit"));
     let largest = largest_loop(&modules);
     assert!(largest.len() <= LOOP_FILES_MAX, "these all import one another: {largest:#?}");
 }

@@ -40,6 +40,7 @@ pub struct Backend {
     buffer: Buffer,
     statements: HashMap<String, u32>,
     statement: u32,
+    ticket: Ticket,
 }
 
 impl Backend {
@@ -50,7 +51,8 @@ impl Backend {
             UnixStream::connect(group.data_dir(1).join(format!("run/.s.PGSQL.{port}"))).unwrap();
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
         let (snapshot, exported, buffer, statements, statement) = Default::default();
-        let mut backend = Self { socket, snapshot, exported, buffer, statements, statement };
+        let mut backend =
+            Self { socket, snapshot, exported, buffer, statements, statement, ticket: TICKET };
         let mut out = Vec::new();
         Startup::new(&[("user", &role), ("database", "interlock"), (LOGIN_ROLE_SETTING, &oid)])
             .put(&mut out);
@@ -167,11 +169,11 @@ impl Backend {
             written: buffer.written(),
         });
         for request in [&run].into_iter().chain(requests) {
-            put_message(&mut out, MESSAGE_TYPE, &[&codec::encode(&(TICKET, request))]);
+            put_message(&mut out, MESSAGE_TYPE, &[&codec::encode(&(self.ticket, request))]);
         }
         self.socket.write_all(&out).unwrap();
-        match codec::decode(&self.receive(MESSAGE_TYPE)).unwrap() {
-            (TICKET, Reply::Done(done)) => {
+        match codec::decode::<(Ticket, _)>(&self.receive(MESSAGE_TYPE)).unwrap() {
+            (ticket, Reply::Done(done)) if ticket == self.ticket => {
                 if !done.exported.is_empty() {
                     self.exported = done.exported.to_vec();
                 }
@@ -179,7 +181,7 @@ impl Backend {
                 self.buffer.add(&done);
                 Ok(done.messages.to_vec())
             }
-            (TICKET, Reply::FallBack(reason, _)) => Err(reason),
+            (ticket, Reply::FallBack(reason, _)) if ticket == self.ticket => Err(reason),
             other => panic!("{other:?}"),
         }
     }
@@ -213,7 +215,8 @@ impl Backend {
             written,
             locks: None,
             spare_locks: &[],
-            statement_snapshot: b"",
+            waiter: None,
+            horizon: b"",
         };
         Self::open(group, Some(Duty::Continue(transaction)))
     }
@@ -427,6 +430,18 @@ fn a_statement_that_is_put_aside_keeps_its_text_when_another_gets_its_number() {
         assert!(messages.ends_with(b"INSERT 0 1\0"), "{}", messages.escape_ascii());
         true
     });
+}
+
+/// The gateway may have given up a statement that the lane has put aside, and gone on with the next.
+#[test]
+fn a_run_that_starts_after_a_later_one_of_its_transaction_does_nothing() {
+    let group = start();
+    let mut lane = Backend::open(&group, Some(Duty::Serve));
+    lane.run(READ).unwrap();
+    lane.ticket = TICKET + 1;
+    lane.run(READ).unwrap();
+    lane.ticket = TICKET;
+    assert_eq!(lane.run(READ), Err(Reason::Error));
 }
 
 #[test]

@@ -1,29 +1,21 @@
-//! Decides from the settings, the plan and the catalog what may run in a lane.
+//! Decides from the settings, the plan and the catalog what may run in a lane. [`super::functions`] lists the functions.
 
 use std::time::Duration;
 
-use interlock_link::lane::{Locking, Reason};
+use interlock_link::lane::Locking;
 use pgrx::pg_sys::{self, CmdType, Oid};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::attempt::stop;
+use super::log;
 use crate::capture::rows::is_replicated;
-use crate::data::table::serial::NEXTVAL;
 use crate::data::table::{Coverage, Index, LockKeys, Table};
 use crate::pg::backend::{Local, now, pointers};
 use crate::pg::settings::YIELD_TO_LOCKS;
-use crate::pg::tree::word;
-use crate::pg::{catalog, compat, isolation};
+use crate::pg::{barriers, catalog, compat, isolation};
 use crate::tuning::executors;
 
 /// A statement in a lane runs for less than this, so longer limits and thresholds need no timer.
 const DURATION_MS_MAX: i32 = 50;
-
-/// How the names of the built-in functions begin that are not immutable, but depend only on the settings
-/// that a lane shares with its clients, on the clock or on chance.
-const HARMLESS: &str = "now transaction_timestamp statement_timestamp clock_timestamp date time \
-    interval extract make_timestamp to_char to_date to_timestamp to_number to_json json row_to_json \
-    array_to_ concat textanycat anytextcat gen_random_uuid uuidv";
 
 static FITS_SETTINGS: Local<bool> = Local::new(false);
 static HAS_TRANSACTION_TIMEOUT: Local<bool> = Local::new(false);
@@ -39,6 +31,8 @@ struct Fitness {
     takes_versions: bool,
     /// It has a primary key by which an existing row can be claimed.
     has_keys: bool,
+    /// The [events](event_of) at which it runs a rule, or a trigger other than a foreign key's or ours.
+    reactions: u32,
 }
 
 /// Looks at the settings again. No transaction is running.
@@ -97,24 +91,28 @@ pub(super) fn is_plain_type(oid: Oid) -> bool {
     }
 }
 
-/// A function that is not compiled into PostgreSQL is about to be called or inlined, for whatever reason.
-pub fn before_call(function: Oid) {
-    if function.to_u32() >= pg_sys::FirstNormalObjectId {
-        stop(Reason::NotAdmitted);
-    }
+/// The tables and views that a plan names, each as often as it does.
+pub(super) fn relations_of(
+    planned: &pg_sys::PlannedStmt,
+) -> impl Iterator<Item = &pg_sys::RangeTblEntry> {
+    // SAFETY: that is what the list holds, and the entries last as long as their plan.
+    let entries = unsafe { pointers::<pg_sys::RangeTblEntry>(planned.rtable).map(|it| &*it) };
+    entries.filter(|it| it.relid != Oid::INVALID)
 }
 
-/// A function is being compiled into an expression, by the planner, the executor or a domain's check.
-pub fn before_function(function: Oid) {
-    let is_harmless = |it: pg_sys::FormData_pg_proc| {
-        let name = word(it.proname.data.as_ptr());
-        it.provolatile as u8 == pg_sys::PROVOLATILE_IMMUTABLE
-            || HARMLESS.split_whitespace().any(|start| name.starts_with(start))
+/// Stops a query before which a backend [might pass a barrier](crate::session::copies) that the gateway has not.
+pub fn refuse_stale_copy(planned: &pg_sys::PlannedStmt) {
+    let has_fixed_snapshot = || {
+        isolation::is_optimistic()
+            && log::with(|log| log::uses_among(log.earlier_entries()).next().is_some())
     };
-    let is_builtin = function.to_u32() < pg_sys::FirstGenbkiObjectId;
-    if function != NEXTVAL && !(is_builtin && catalog::function(function).is_some_and(is_harmless))
+    let first = relations_of(planned).next().map(|it| it.relid);
+    if planned.commandType != CmdType::CMD_SELECT
+        && relations_of(planned).any(|it| Some(it.relid) != first)
+        && !barriers::is_synchronized()
+        && !has_fixed_snapshot()
     {
-        stop(Reason::NotAdmitted);
+        super::refuse();
     }
 }
 
@@ -138,6 +136,7 @@ pub(super) unsafe fn admits_plan(planned: &pg_sys::PlannedStmt) -> bool {
                 pg_sys::RowShareLock => {
                     table.has_keys && planned.commandType == CmdType::CMD_SELECT
                 }
+                _ if table.reactions & event_of(planned.commandType) != 0 => false,
                 // In any other mode, a row without a key is locked at the commit.
                 _ if planned.commandType == CmdType::CMD_INSERT && isolation::is_optimistic() => {
                     table.takes_versions
@@ -148,8 +147,16 @@ pub(super) unsafe fn admits_plan(planned: &pg_sys::PlannedStmt) -> bool {
         is_plain
             && !planned.hasModifyingCTE
             && !compat::reads_system_columns(planned)
-            && pointers::<pg_sys::RangeTblEntry>(planned.rtable)
-                .all(|it| (*it).relid == Oid::INVALID || fits(&*it))
+            && relations_of(planned).all(fits)
+    }
+}
+
+/// As in a trigger's type.
+fn event_of(command: CmdType::Type) -> u32 {
+    match command {
+        CmdType::CMD_INSERT => pg_sys::TRIGGER_TYPE_INSERT,
+        CmdType::CMD_DELETE => pg_sys::TRIGGER_TYPE_DELETE,
+        _ => pg_sys::TRIGGER_TYPE_UPDATE,
     }
 }
 
@@ -189,7 +196,7 @@ unsafe fn examine(relation: pg_sys::Relation) -> Fitness {
             };
         }
         let is_readable = is_replicated(relation)
-            && !(class.relispartition || class.relhassubclass)
+            && !(class.relispartition || class.relhassubclass || class.relrowsecurity)
             && !(*relation).trigdesc.is_null()
             && columns.iter().all(|it| it.attisdropped || is_plain_type(it.atttypid));
         if !is_readable {
@@ -197,6 +204,16 @@ unsafe fn examine(relation: pg_sys::Relation) -> Fitness {
         }
         let table = Table::of(relation);
         let has_keys = table.identity.is_some() && table.row_index().is_some();
-        Fitness { is_readable, takes_versions: table.indexes.iter().all(is_plain), has_keys }
+        let described = &*(*relation).trigdesc;
+        let triggers = std::slice::from_raw_parts(described.triggers, described.numtriggers as _);
+        let of_rules = if (*relation).rd_rules.is_null() { 0 } else { u32::MAX };
+        let of_users = triggers.iter().filter(|it| !it.tgisinternal);
+        let reactions = of_users.fold(of_rules, |all, it| all | it.tgtype as u32);
+        Fitness {
+            is_readable,
+            takes_versions: table.indexes.iter().all(is_plain),
+            has_keys,
+            reactions,
+        }
     }
 }

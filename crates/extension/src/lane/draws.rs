@@ -4,6 +4,7 @@
 //! statement has arrived, and none is drawn in advance.
 
 use std::os::fd::RawFd;
+use std::rc::Rc;
 use std::time::Duration;
 
 use interlock_link::lane::Reason;
@@ -14,6 +15,7 @@ use pgrx::pg_sys::{self, Oid};
 
 use super::attempt::{Attempts, Stop, stop};
 use super::log::{self, Action};
+use super::snapshots::Snapshot;
 use super::{Pending, admission};
 use crate::locks;
 use crate::pg::backend::Local;
@@ -24,7 +26,8 @@ use crate::sequences::supplied::{self, Value};
 const TIMEOUT_CHECK_PERIOD: Duration = Duration::from_millis(20);
 
 /// That of the running statement.
-static LENT: Local<Supply> = Local::new(Supply { values: Vec::new(), used: 0, has_failed: false });
+static LENT: Local<Supply> =
+    Local::new(Supply { values: Vec::new(), used: 0, has_failed: false, basis: None });
 
 #[derive(Clone, Copy)]
 pub struct Wish {
@@ -40,6 +43,16 @@ pub struct Supply {
     used: usize,
     /// The counter would give no more. An ordinary backend knows what to do about that.
     has_failed: bool,
+    /// That of the run which first asked for a value. Later runs keep it, so no value is older than their snapshot.
+    pub basis: Option<Basis>,
+}
+
+/// How things stood when a statement began.
+#[derive(Clone)]
+pub struct Basis {
+    pub snapshot: Rc<Snapshot>,
+    /// [`reopenings`](crate::data::last_change::reopenings) from before it had that.
+    pub reopenings: u64,
 }
 
 impl Supply {
@@ -87,7 +100,10 @@ pub fn require_value(sequence: Oid) -> Result<usize, Stop> {
 }
 
 fn next_value(sequence: &PgRelation) -> i64 {
-    if supplied::is_cached(sequence) {
+    // A backend would first have waited for the rows that it has written by now.
+    let is_late = log::with(|log| log::has_rows_among(log.new_entries()))
+        && !LENT.with(|it| it.used().any(|it| it == sequence.oid()));
+    if is_late || supplied::is_cached(sequence) {
         stop(Reason::NotAdmitted);
     }
     let at = require_value(sequence.oid()).unwrap_or_else(|cause| stop(cause));
@@ -133,6 +149,11 @@ impl Draws {
         self.waiters.push(Waiter { wish, is_asked_for: false, pending });
     }
 
+    /// Gives up on all who wait.
+    pub fn take_all(&mut self) -> impl Iterator<Item = Pending> {
+        self.waiters.drain(..).map(|it| it.pending)
+    }
+
     pub fn socket(&self) -> Option<RawFd> {
         self.asked.as_ref()?.socket
     }
@@ -174,12 +195,10 @@ impl Draws {
             match &mut drawn {
                 Drawn::Batch(batch) => {
                     let values = (0..wish.count).map_while(|_| batch.values.pop_front());
+                    let Supply { values: drawn, basis, .. } = &mut pending.progress.supply;
+                    let reopenings = basis.as_ref().expect("it has asked for values").reopenings;
                     let sequence = sequence.into();
-                    pending.progress.supply.values.extend(values.map(|value| Value {
-                        sequence,
-                        value,
-                        seen,
-                    }));
+                    drawn.extend(values.map(|value| Value { sequence, value, seen, reopenings }));
                 }
                 Drawn::Stale => self.stale = Some(sequence),
                 _ => pending.progress.supply.has_failed = true,

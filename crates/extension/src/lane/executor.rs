@@ -4,14 +4,14 @@ use std::ptr::{NonNull, null_mut};
 
 use interlock_link::lane::Reason;
 use interlock_writeset::Position;
-use pgrx::pg_sys::{self, CmdType, QueryDesc, RangeTblEntry, Snapshot};
+use pgrx::pg_sys::{self, CmdType, QueryDesc, Snapshot};
 
 use super::attempt::stop;
-use super::{admission, heap, locks, log, scans};
+use super::{admission, functions, heap, locks, log, scans};
 use crate::capture::reads;
 use crate::data::last_change;
 use crate::data::table::Table;
-use crate::pg::backend::{Local, pointers};
+use crate::pg::backend::Local;
 use crate::pg::{catalog, isolation};
 
 static SNAPSHOT: Local<Snapshot> = Local::new(null_mut());
@@ -34,6 +34,7 @@ pub(super) unsafe fn with_snapshot<E>(
 ) -> Result<(), E> {
     SNAPSHOT.set(snapshot);
     scans::forget();
+    functions::before_statement();
     // SAFETY: as the caller promises. Only one statement at a time uses it.
     unsafe {
         (*snapshot).curcid = pg_sys::GetCurrentCommandId(false);
@@ -53,8 +54,8 @@ pub unsafe fn start(query: *mut QueryDesc, build: impl FnOnce()) {
         if !admission::admits_plan(planned) {
             stop(Reason::NotAdmitted);
         }
-        let entries = || pointers::<RangeTblEntry>(planned.rtable).map(|it| &*it);
-        let relations = || entries().filter(|it| it.relid != pg_sys::Oid::INVALID);
+        functions::before_query(planned);
+        let relations = || admission::relations_of(planned);
         relations().for_each(|it| _ = log::note_use(it.relid, it.rellockmode as u32));
         if !planned.rowMarks.is_null()
             && planned.commandType == CmdType::CMD_SELECT

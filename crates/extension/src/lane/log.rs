@@ -134,9 +134,7 @@ impl Log {
 
     /// Whether the transaction has written or locked any row.
     pub fn has_rows(&self) -> bool {
-        self.entries
-            .iter()
-            .any(|it| matches!(it.action, Action::Wrote { .. } | Action::Locked { .. }))
+        has_rows_among(&self.entries)
     }
 
     /// The writes to a table that a snapshot sees.
@@ -174,6 +172,10 @@ impl Log {
             })
         }
     }
+}
+
+pub fn has_rows_among(entries: &[Entry]) -> bool {
+    entries.iter().any(|it| matches!(it.action, Action::Wrote { .. } | Action::Locked { .. }))
 }
 
 pub fn uses_among(entries: &[Entry]) -> impl Iterator<Item = (Oid, u32)> {

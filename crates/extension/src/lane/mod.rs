@@ -7,6 +7,7 @@ mod connection;
 mod disk;
 mod draws;
 pub mod executor;
+pub mod functions;
 mod heap;
 mod locks;
 mod log;
@@ -23,17 +24,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use interlock_link::lane::{Done, Duty, Locking, Needs, Reason, Reply, Request, Run, Ticket};
-use interlock_writeset::codec;
+use interlock_writeset::{Position, codec};
 use pgrx::pg_sys;
 use rustc_hash::FxHashMap;
 
 use self::attempt::{Attempts, Stop, require};
 use self::connection::Connection;
-use self::draws::{Draws, Supply};
+use self::draws::{Basis, Draws, Supply};
 use self::locks::LockFinder;
-use self::snapshots::Snapshot;
 use self::statement::Statement;
-use self::transactions::Transactions;
+use self::transactions::{Found, Kept, Transactions};
 use self::write_set::Parts;
 use crate::capture::{reads, transaction};
 use crate::data::{last_change, position};
@@ -48,6 +48,11 @@ static IS_SERVING: Local<bool> = Local::new(false);
 /// Whether this backend is a lane.
 pub fn is_serving() -> bool {
     IS_SERVING.get()
+}
+
+/// Stops the running statement, which has come to something that only a backend does.
+pub fn refuse() {
+    attempt::stop(Reason::NotAdmitted);
 }
 
 crate::sql_function!("interlock_adopt", adopt);
@@ -163,6 +168,12 @@ impl Lane {
             Request::Forget { statement } => drop(self.statements.remove(&statement)),
             Request::Release(ids) => ids.into_iter().for_each(|id| self.transactions.end(id)),
             Request::FindBlockers => {
+                // Their values may be behind the applier that waits for their snapshots or tables.
+                for pending in self.draws.take_all() {
+                    let drawn = pending.progress.supply.export();
+                    let (ticket, _) = decode_run(&pending.request);
+                    self.connection.send(ticket, &Reply::FallBack(Reason::SchemaChange, &drawn));
+                }
                 self.connection.send(ticket, &Reply::Blockers(self.transactions.blockers()));
             }
             Request::Describe { statement, locking } => {
@@ -183,11 +194,8 @@ impl Lane {
     }
 
     fn restart(&mut self, Pending { request, mut progress }: Pending) {
-        let Ok((ticket, Request::Run(run))) = codec::decode(&request) else {
-            unreachable!("only a run is put aside");
-        };
         progress.restarts += 1;
-        self.start(&request, (ticket, run), progress);
+        self.start(&request, decode_run(&request), progress);
     }
 
     /// Runs a statement from its beginning, and answers it or puts it aside.
@@ -214,12 +222,12 @@ impl Lane {
     fn describe(&mut self, statement: u32, locking: Locking) -> Result<(), Stop> {
         let Self { statements, transactions, attempts, messages, .. } = self;
         let mut statement = statements.get(&statement).ok_or(Reason::Error)?.borrow_mut();
-        let (_, snapshot) = transactions.find_or_begin(None).ok_or(Reason::Error)?;
+        let snapshot = transactions.current_snapshot();
         statement.check_not_refused(locking)?;
         attempts.run(statement.is_warm(), || {
-            check_catalog(&snapshot)?;
+            check_catalog(snapshot.position)?;
             statement.describe(&snapshot, messages)?;
-            check_catalog(&snapshot)
+            check_catalog(snapshot.position)
         })
     }
 
@@ -237,12 +245,15 @@ impl Lane {
         let started = unsafe { pg_sys::GetCurrentTimestamp() };
         let began = run.began.or_else(|| run.block_begun_at.map(timestamp_of)).unwrap_or(started);
         compat::set_start_times(began, started);
-        let reopenings = last_change::reopenings();
-        let (id, mut start) = transactions.find_or_begin(run.snapshot).ok_or(Reason::Error)?;
-        let is_first = run.snapshot.is_none();
-        let has_own_snapshot = run.locking == Locking::StepByStep && !is_first;
-        let snapshot =
-            if has_own_snapshot { transactions.current_snapshot() } else { start.clone() };
+        let found = transactions.find_or_begin(run.snapshot, ticket).ok_or(Reason::Error)?;
+        let Found { id, start, horizon } = found;
+        let is_optimistic = run.locking == Locking::Optimistic;
+        let Basis { reopenings, snapshot } = supply.basis.clone().unwrap_or_else(|| Basis {
+            reopenings: last_change::reopenings(),
+            snapshot: (horizon.filter(|_| is_optimistic))
+                .unwrap_or_else(|| transactions.current_snapshot()),
+        });
+        let (is_first, mut start) = (start.is_none(), start.unwrap_or(snapshot.position));
         let mut needs = Needs { seen: snapshot.position, ..Needs::default() };
         log::load(run.written, snapshot.position);
         locks::SELECTS.set(false);
@@ -250,33 +261,38 @@ impl Lane {
         let outcome = supply.lend(|| {
             attempts.run(statement.is_warm(), || {
                 // Its claims count from the start, and a rename since then would hide their rivals.
-                check_catalog(&start)?;
+                check_catalog(start)?;
                 draws::restore_memory(run.sequences);
                 statement.run(run, &snapshot, messages, || {
                     transactions.check_queues()?;
                     // Its snapshot must be newer than the commit of whoever had its tables.
                     require(last_change::reopenings() == reopenings, Reason::SchemaChange)?;
-                    if run.locking == Locking::Optimistic {
-                        executor::check_has_not_lost(start.position);
+                    if is_optimistic {
+                        executor::check_has_not_lost(start);
                     }
                     parts.encode(run);
                     locks.find(run.locking, &mut needs);
                     require(reads::are_complete(), Reason::NeedsBarrier)?;
-                    check_catalog(&start)
+                    check_catalog(start)
                 })?;
-                let may_begin_now =
-                    has_own_snapshot || is_first && run.locking == Locking::StepByStep;
-                needs.may_move_start = may_begin_now && locks::moves_start_from(start.position);
+                needs.may_move_start = !is_optimistic && locks::moves_start_from(start);
                 if needs.may_move_start {
-                    start = snapshot.clone();
+                    start = snapshot.position;
                 }
                 if !run.is_last {
-                    transactions.keep(id, &start, run.is_ahead);
+                    let needs_snapshot = is_optimistic
+                        || log::with(|log| log.has_rows())
+                        || (is_first || needs.may_move_start) && snapshot.has_overflowed();
+                    let (snapshot, is_ahead) = (&snapshot, run.is_ahead);
+                    transactions.keep(id, Kept { start, snapshot, needs_snapshot, is_ahead });
                 }
                 Ok(())
             })
         });
         needs.checks = reads::take_checks();
+        if matches!(outcome, Err(Stop::NeedsValues(_))) {
+            supply.basis = Some(Basis { snapshot: snapshot.clone(), reopenings });
+        }
         statement.learn_from(outcome, supply)?;
         if run.is_ahead {
             needs.checks.extend_from_slice(parts.claims());
@@ -286,14 +302,14 @@ impl Lane {
             needs.drawn = supply.export();
             needs.may_move_start &= needs.drawn.is_empty();
         }
-        let may_wait = run.locking == Locking::StepByStep && !needs.locks.is_empty();
         let sequences = supply.memory();
         log::with(|log| {
+            let may_wait = !is_optimistic && log::has_rows_among(log.new_entries());
             let done = Done {
                 snapshot: id,
-                exported: if has_new_start { &start.exported } else { &[] },
+                exported: if has_new_start { &snapshot.exported } else { &[] },
                 statement_snapshot: if may_wait { &snapshot.exported } else { &[] },
-                position: start.position,
+                position: start,
                 needs,
                 began,
                 messages,
@@ -308,8 +324,15 @@ impl Lane {
     }
 }
 
+fn decode_run(request: &[u8]) -> (Ticket, Run<'_>) {
+    let Ok((ticket, Request::Run(run))) = codec::decode(request) else {
+        unreachable!("only a run is put aside");
+    };
+    (ticket, run)
+}
+
 /// Refuses a snapshot that is older than a schema change, which an applier records before it commits.
-fn check_catalog(snapshot: &Snapshot) -> Result<(), Stop> {
-    let is_current = last_change::of_schema() <= snapshot.position;
+fn check_catalog(snapshot: Position) -> Result<(), Stop> {
+    let is_current = last_change::of_schema() <= snapshot;
     require(is_current && position::announcing_after().is_none(), Reason::SchemaChange)
 }

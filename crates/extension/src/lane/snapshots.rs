@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use interlock_writeset::{Position, codec};
 use pgrx::pg_sys::{self, SnapshotData, TransactionId};
+use serde::{Deserialize, Serialize};
 
 use super::admission;
 use crate::data::{lasting_snapshots, position};
@@ -25,10 +26,25 @@ pub struct Snapshot {
     /// The arrays that `data` points to.
     _running: [Vec<TransactionId>; 2],
     pub position: Position,
-    /// The lane's process id, and the snapshot as PostgreSQL serializes it.
+    /// An encoded [`Exported`].
     pub exported: Vec<u8>,
-    pub taken_at: Duration,
+    pub taken: Rc<Moment>,
+}
+
+/// When a snapshot was taken. A transaction keeps that of its first, even if it lets go of the snapshot.
+pub struct Moment {
+    pub at: Duration,
     timestamp: pg_sys::TimestampTz,
+}
+
+/// A snapshot on its way to another backend.
+#[derive(Serialize, Deserialize)]
+pub struct Exported {
+    /// The lane's process id.
+    pub pid: i32,
+    pub position: Position,
+    /// As PostgreSQL serializes it.
+    pub bytes: Vec<u8>,
 }
 
 impl Snapshot {
@@ -49,15 +65,21 @@ impl Snapshot {
             pg_sys::PushActiveSnapshot(&mut data);
             let position = position::of_snapshot(&mut data);
             pg_sys::PopActiveSnapshot();
+            let timestamp = pg_sys::GetCurrentStatementStartTimestamp();
             Self {
                 data: data.into(),
                 _running: running,
                 position,
-                exported: codec::encode(&(pg_sys::MyProcPid, bytes)),
-                taken_at,
-                timestamp: pg_sys::GetCurrentStatementStartTimestamp(),
+                exported: codec::encode(&Exported { pid: pg_sys::MyProcPid, position, bytes }),
+                taken: Rc::new(Moment { at: taken_at, timestamp }),
             }
         }
+    }
+
+    /// Whether it needs `pg_subtrans` to tell who was running.
+    pub fn has_overflowed(&self) -> bool {
+        // SAFETY: only a statement's command id is ever written there.
+        unsafe { (*self.data()).suboverflowed }
     }
 
     pub fn data(&self) -> pg_sys::Snapshot {
@@ -68,6 +90,8 @@ impl Snapshot {
 pub struct Snapshots {
     /// Oldest first. That one is registered, and so holds back vacuum for all.
     kept: VecDeque<Rc<Snapshot>>,
+    /// Oldest first, of those and of all open transactions.
+    moments: VecDeque<Rc<Moment>>,
     owner: pg_sys::ResourceOwner,
     /// When PostgreSQL's transaction was first used.
     used_since: Option<Duration>,
@@ -85,30 +109,36 @@ impl Snapshots {
             pg_sys::before_shmem_exit(Some(at_exit), 0.into());
             pg_sys::ResourceOwnerCreate(std::ptr::null_mut(), c"lane".as_ptr())
         };
-        Self { kept: VecDeque::new(), owner, used_since: Some(now()) }
+        Self { kept: VecDeque::new(), moments: VecDeque::new(), owner, used_since: Some(now()) }
     }
 
     /// One that sees all that anybody may have seen.
     pub fn current(&mut self) -> Rc<Snapshot> {
         let is_current =
-            |it: &&Rc<Snapshot>| it.position >= position::newest() && now() - it.taken_at < AGE_MAX;
+            |it: &&Rc<Snapshot>| it.position >= position::newest() && now() - it.taken.at < AGE_MAX;
         if let Some(newest) = self.kept.back().filter(is_current) {
             return newest.clone();
         }
         if !self.kept.is_empty() {
-            return self.kept.push_back_mut(Rc::new(Snapshot::take())).clone();
+            return self.take();
         }
         // Vacuum, and whoever waits for old snapshots, must know of it from before it is taken.
         lasting_snapshots::publish(Some(now()));
         // SAFETY: a transaction is running, and the snapshot stays where it is until it is unregistered.
         unsafe {
             pg_sys::PushActiveSnapshot(pg_sys::GetLatestSnapshot());
-            self.kept.push_back(Rc::new(Snapshot::take()));
+            self.take();
             pg_sys::RegisterSnapshotOnOwner(self.kept[0].data(), self.owner);
             pg_sys::PopActiveSnapshot();
         }
         self.publish_oldest();
         self.kept[0].clone()
+    }
+
+    fn take(&mut self) -> Rc<Snapshot> {
+        let snapshot = Snapshot::take();
+        self.moments.push_back(snapshot.taken.clone());
+        self.kept.push_back_mut(Rc::new(snapshot)).clone()
     }
 
     /// A statement has begun, or a transaction has ended.
@@ -125,6 +155,7 @@ impl Snapshots {
     pub fn tend(&mut self, before_renewal: impl FnOnce()) {
         let oldest = self.kept.pop_front_if(|it| Rc::strong_count(it) == 1);
         self.kept.retain(|it| Rc::strong_count(it) > 1);
+        let (had_oldest, moments) = (oldest.is_some(), self.moments.len());
         // SAFETY: the oldest was registered. Between statements nothing reads the catalog.
         unsafe {
             if let Some(oldest) = oldest {
@@ -133,10 +164,13 @@ impl Snapshots {
                 // For a snapshot that counts as active, only a pop has PostgreSQL advance its `xmin`.
                 pg_sys::PushActiveSnapshot(oldest.data());
                 pg_sys::PopActiveSnapshot();
-                self.publish_oldest();
             }
             pg_sys::AcceptInvalidationMessages();
             pg_sys::InvalidateCatalogSnapshot();
+        }
+        self.moments.retain(|it| Rc::strong_count(it) > 1);
+        if had_oldest || self.moments.len() < moments {
+            self.publish_oldest();
         }
         if self.used_since.take_if(|since| now() - *since >= AGE_MAX).is_some() {
             before_renewal();
@@ -148,8 +182,8 @@ impl Snapshots {
     }
 
     fn publish_oldest(&self) {
-        let oldest = self.kept.front();
-        lasting_snapshots::publish(oldest.map(|it| it.taken_at));
+        lasting_snapshots::publish(self.kept.front().map(|it| it.taken.at));
+        let oldest = self.moments.front();
         // SAFETY: it only sets `xact_start`, by which the member keeps the certifier's history.
         unsafe { pg_sys::pgstat_report_xact_timestamp(oldest.map_or(0, |it| it.timestamp)) };
     }

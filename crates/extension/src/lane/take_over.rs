@@ -5,18 +5,19 @@ use std::ptr::null_mut;
 
 use interlock_changes::net::PackedTid;
 use interlock_link::Lock;
-use interlock_link::lane::{Continuation, Timestamp};
+use interlock_link::lane::{Continuation, Timestamp, Waiter};
 use interlock_writeset::{HeldLocks, codec};
 use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
 use pgrx::pg_sys::{self, ItemPointerData, LockTupleMode, Relation, TM_Result, TupleTableSlot};
 use rustc_hash::FxHashMap;
 
 use super::log::{self, Action, Entry, Log};
+use super::snapshots::Exported;
 use crate::capture::rows::{self, Event};
-use crate::capture::transaction::{self, overtaken, snapshot};
+use crate::capture::transaction::{self, overtaken, snapshot, start};
 use crate::data::keys::{Strength, strength_of};
+use crate::data::last_change;
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of, tid_of};
-use crate::data::{last_change, position};
 use crate::pg::backend::{self};
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
@@ -24,24 +25,25 @@ use crate::pg::lifetime::PerClient;
 use crate::pg::lifetime::PerTransaction;
 use crate::pg::sys::unguarded::index_insert;
 use crate::pg::{compat, isolation, rethrow};
-use crate::row_locks::local::displace_debtors;
+use crate::row_locks::local::displacing;
 use crate::schema::claims::table_locks;
+use crate::schema::online::young_indexes;
 use crate::{locks, sequences};
 
 struct Expected {
-    /// The lane's process id, and the snapshot as PostgreSQL serializes it.
-    snapshot: (i32, Vec<u8>),
+    start: Exported,
+    horizon: Option<Exported>,
     began: Timestamp,
     log: Log,
     locks: Option<HeldLocks>,
     spare_locks: Vec<Lock>,
-    statement_snapshot: Option<Vec<u8>>,
+    statement_snapshot: Option<Exported>,
 }
 
 static EXPECTED: PerClient<Option<Expected>> = PerClient::new(None);
 
 /// The snapshot with which the transaction's next statement began in the lane, until that starts here.
-static STATEMENT_SNAPSHOT: PerTransaction<Option<Vec<u8>>> = PerTransaction::new(None);
+static STATEMENT_SNAPSHOT: PerTransaction<Option<Exported>> = PerTransaction::new(None);
 
 /// Whether the running transaction began in a lane.
 static IS_TAKEN_OVER: PerTransaction<bool> = PerTransaction::new(false);
@@ -51,26 +53,31 @@ pub(super) fn expect(transaction: Option<Continuation>) {
     let drawn = transaction.and_then(|it| codec::decode(it.drawn).ok());
     sequences::supplied::inherit(drawn.unwrap_or_default());
     EXPECTED.set(transaction.filter(|it| !it.snapshot.is_empty()).map(|it| {
-        let mut log = Log::EMPTY;
+        let (statement_snapshot, of_waiter) =
+            it.waiter.map(Waiter::snapshot_and_log).unwrap_or_default();
+        let (mut log, mut waiters_log) = (Log::EMPTY, Log::EMPTY);
         log.load(it.written);
-        let decode =
-            |bytes| codec::decode::<(i32, Vec<u8>)>(bytes).expect("a lane has exported it");
-        let statement_snapshot =
-            (!it.statement_snapshot.is_empty()).then(|| decode(it.statement_snapshot).1);
+        waiters_log.load(of_waiter);
+        // Of a run that does not count, only its hold on its tables goes on.
+        log.entries
+            .extend(waiters_log.entries.iter().filter(|it| matches!(it.action, Action::Used(..))));
+        let decode = |bytes: &[u8]| codec::decode(bytes).expect("a lane has exported it");
+        let decode_any = |bytes: &[u8]| (!bytes.is_empty()).then(|| decode(bytes));
         Expected {
-            snapshot: decode(it.snapshot),
+            start: decode(it.snapshot),
+            horizon: decode_any(it.horizon).or_else(|| decode_any(statement_snapshot)),
             began: it.began,
             log,
             locks: it.locks,
             spare_locks: codec::decode(it.spare_locks).unwrap_or_default(),
-            statement_snapshot,
+            statement_snapshot: decode_any(statement_snapshot),
         }
     }));
 }
 
 /// A utility statement has run. If it has begun the transaction that was expected, that is taken over.
 pub fn after_utility() {
-    let Some(Expected { snapshot, began, log, locks, spare_locks, statement_snapshot }) =
+    let Some(Expected { start, horizon, began, log, locks, spare_locks, statement_snapshot }) =
         EXPECTED.with(Option::take)
     else {
         return;
@@ -84,7 +91,7 @@ pub fn after_utility() {
             fail(pgrx::PgSqlErrorCode::ERRCODE_OUT_OF_MEMORY, "out of shared memory");
         }
     }
-    import(snapshot, began);
+    import(start, horizon, began);
     locks.into_iter().for_each(|it| locks::inherit(it, &spare_locks));
     let tables = || log::uses_among(&log.entries).map(|(relation, _)| relation);
     snapshot::note_used(tables());
@@ -117,15 +124,13 @@ pub unsafe fn before_query(query: &pg_sys::QueryDesc) {
     // SAFETY: a query has a destination, and its snapshot is a copy. The horizon is kept from the start on.
     unsafe {
         let is_clients = |_: &mut _| ![DestSPI, DestSQLFunction].contains(&(*query.dest).mydest);
-        let Some(mut bytes) = STATEMENT_SNAPSHOT.with(|it| it.take_if(is_clients)) else { return };
-        let earlier = pg_sys::RestoreSnapshot(bytes.as_mut_ptr().cast());
-        pg_sys::PushActiveSnapshot(earlier);
-        let is_current = last_change::of_schema() <= position::of_snapshot(earlier);
+        let Some(exported) = STATEMENT_SNAPSHOT.with(|it| it.take_if(is_clients)) else { return };
+        let is_current = last_change::of_schema() <= exported.position;
+        let earlier = restore(exported);
         if is_current {
             compat::move_snapshot(query.snapshot, earlier);
             (*query.snapshot).xmin = (*earlier).xmin;
         }
-        pg_sys::PopActiveSnapshot();
     }
 }
 
@@ -136,25 +141,35 @@ pub fn after_statement() {
     }
 }
 
-/// Has the transaction begin with this snapshot, which it leaves active.
-fn import((pid, mut bytes): (i32, Vec<u8>), began: Timestamp) {
-    // SAFETY: the bytes are a snapshot, which the lane keeps until this has been done.
+/// A copy that lasts until the transaction ends.
+fn restore(mut exported: Exported) -> pg_sys::Snapshot {
+    // SAFETY: the bytes are a snapshot, and a transaction is running.
+    unsafe { pg_sys::RestoreSnapshot(exported.bytes.as_mut_ptr().cast()) }
+}
+
+/// Has the transaction count as having begun at `start`. It leaves active the oldest snapshot that the lane
+/// has kept for it, or else a new one.
+fn import(start: Exported, horizon: Option<Exported>, began: Timestamp) {
+    // SAFETY: the lane keeps the snapshots that are imported until this has been done.
     unsafe {
-        let lane = pg_sys::BackendPidGetProc(pid);
+        let lane = pg_sys::BackendPidGetProc(start.pid);
         if lane.is_null() || pg_sys::FirstSnapshotSet {
             let message = "could not serialize access, because the transaction's snapshot is lost";
             fail(ERRCODE_T_R_SERIALIZATION_FAILURE, message);
         }
-        let snapshot = pg_sys::RestoreSnapshot(bytes.as_mut_ptr().cast());
-        pg_sys::RestoreTransactionSnapshot(snapshot, lane.cast());
+        let (position, start) = (start.position, restore(start));
+        let is_kept = !isolation::is_read_committed() || (*start).suboverflowed;
+        let kept = is_kept.then_some(start).into_iter().chain(horizon.map(restore));
+        let older = |one: pg_sys::Snapshot, other: pg_sys::Snapshot| {
+            if pg_sys::TransactionIdPrecedes((*other).xmin, (*one).xmin) { other } else { one }
+        };
+        let oldest = kept.reduce(older);
+        oldest.inspect(|&it| pg_sys::RestoreTransactionSnapshot(it, lane.cast()));
         compat::set_start_times(began, pg_sys::GetCurrentStatementStartTimestamp());
-        pg_sys::PushActiveSnapshot(snapshot);
-        transaction::read_committed::before_statement();
-        snapshot::note_imported();
-        // A cached plan may use an index that is too new for this snapshot.
-        if last_change::of_schema() > snapshot::position() {
-            pg_sys::ResetPlanCache();
-        }
+        pg_sys::PushActiveSnapshot(oldest.unwrap_or_else(|| pg_sys::GetTransactionSnapshot()));
+        start::take_over(start, position);
+        snapshot::note_taken_over();
+        young_indexes::after_import();
     }
 }
 
@@ -183,13 +198,15 @@ unsafe fn redo(log: &Log, entry: &Entry, places: &mut FxHashMap<PackedTid, Packe
                 None
             }
             Action::Locked { place, mode, is_check } => with_slot(&|table, slot| {
-                if isolation::takes_write_locks() || !is_check {
-                    displace_debtors(table, in_heap(place), strength_of(mode));
-                }
                 let flags = if is_check { pg_sys::SECURITY_NOFORCE_RLS } else { 0 };
-                backend::as_role(pg_sys::GetUserId(), flags, || {
-                    lock(table, in_heap(place), slot, mode)
-                });
+                let tid = in_heap(place);
+                let take = || {
+                    backend::as_role(pg_sys::GetUserId(), flags, || lock(table, tid, slot, mode))
+                };
+                match isolation::takes_write_locks() || !is_check {
+                    true => displacing((table, tid), strength_of(mode), take),
+                    false => take(),
+                }
                 None
             }),
             Action::Wrote { old, .. } => with_slot(&|table, slot| {
@@ -197,10 +214,11 @@ unsafe fn redo(log: &Log, entry: &Entry, places: &mut FxHashMap<PackedTid, Packe
                     .new
                     .inspect(|&it| pg_sys::ExecForceStoreHeapTuple(log.version(it), slot, true));
                 let (old, new) = (old.map(in_heap), entry.new.map(|_| slot));
-                if let Some(old) = old.filter(|_| isolation::takes_write_locks()) {
-                    displace_debtors(table, old, strength_of_write(table, old, new));
+                let take = || write(table, old, new);
+                match old.filter(|_| isolation::takes_write_locks()) {
+                    Some(old) => displacing((table, old), strength_of_write(table, old, new), take),
+                    None => take(),
                 }
-                write(table, old, new)
             }),
         };
         places.extend(entry.new.zip(written));
@@ -313,7 +331,11 @@ unsafe fn add_entries(relation: Relation, slot: *mut TupleTableSlot) {
             let check =
                 if table.indexes[at].is_unique { UNIQUE_CHECK_YES } else { UNIQUE_CHECK_NO };
             // The error for a duplicate must keep the name of its table.
-            rethrow::call(|| index_insert(index, values, nulls, tid, relation, check, false, info));
+            locks::values::displacing(|| {
+                rethrow::call(|| {
+                    index_insert(index, values, nulls, tid, relation, check, false, info)
+                })
+            });
         }
         indexes.close();
     }

@@ -3,13 +3,14 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use interlock_link::lane::{Reason, SnapshotId};
+use interlock_link::lane::{Reason, SnapshotId, Ticket};
+use interlock_writeset::Position;
 use pgrx::pg_sys::{self, LockRelId, Oid};
 use rustc_hash::FxHashMap;
 
 use super::attempt::{Stop, require};
 use super::log;
-use super::snapshots::{Snapshot, Snapshots};
+use super::snapshots::{Moment, Snapshot, Snapshots};
 use crate::data::last_change;
 use crate::locks::lasting;
 use crate::pg::backend::now;
@@ -23,13 +24,34 @@ const QUEUE_CHECK_PERIOD: Duration = Duration::from_millis(1);
 type Lock = (Oid, u32);
 
 struct Transaction {
-    /// That of its start, which may move.
-    snapshot: Rc<Snapshot>,
-    /// That of its first statement. It keeps all that later ones see, so a backend can go on with any.
-    first: Rc<Snapshot>,
+    /// The position at which it counts as having begun, which may move.
+    start: Position,
+    began: Rc<Moment>,
+    /// The oldest snapshot that it needs. That keeps all that later ones see, so a backend can go on with any.
+    /// One that has only read at READ COMMITTED has none, and so holds back no vacuum.
+    horizon: Option<Rc<Snapshot>>,
+    /// That of the latest request to run a statement of it.
+    last_ticket: Ticket,
     locks: Vec<Lock>,
     /// So many of the last of those are from a run that was ahead of its barrier, and may not have counted.
     doubtful_locks: usize,
+}
+
+/// What a statement finds of its transaction.
+pub struct Found {
+    pub id: SnapshotId,
+    /// None for a first statement.
+    pub start: Option<Position>,
+    pub horizon: Option<Rc<Snapshot>>,
+}
+
+/// What a statement that has run leaves to its transaction, besides its table locks.
+pub struct Kept<'a> {
+    pub start: Position,
+    pub snapshot: &'a Rc<Snapshot>,
+    /// Whether the transaction needs the rows that this snapshot sees.
+    pub needs_snapshot: bool,
+    pub is_ahead: bool,
 }
 
 pub struct Transactions {
@@ -49,17 +71,21 @@ impl Transactions {
     }
 
     /// A new transaction is forgotten again, unless it is [kept](Self::keep).
-    pub fn find_or_begin(&mut self, id: Option<SnapshotId>) -> Option<(SnapshotId, Rc<Snapshot>)> {
+    ///
+    /// A run that the gateway has given up may start again after a later one. It finds nothing, since its log is outdated.
+    pub fn find_or_begin(&mut self, id: Option<SnapshotId>, ticket: Ticket) -> Option<Found> {
         self.snapshots.note_use();
-        if let Some(id) = id {
-            return Some((id, self.open.get(&id)?.snapshot.clone()));
-        }
-        self.count += 1;
-        Some((SnapshotId(self.count), self.snapshots.current()))
+        let Some(id) = id else {
+            self.count += 1;
+            return Some(Found { id: SnapshotId(self.count), start: None, horizon: None });
+        };
+        let known = self.open.get_mut(&id).filter(|it| it.last_ticket <= ticket)?;
+        known.last_ticket = ticket;
+        Some(Found { id, start: Some(known.start), horizon: known.horizon.clone() })
     }
 
-    /// One for a later statement at READ COMMITTED.
     pub fn current_snapshot(&mut self) -> Rc<Snapshot> {
+        self.snapshots.note_use();
         self.snapshots.current()
     }
 
@@ -76,17 +102,25 @@ impl Transactions {
         require(!passes, Reason::SchemaChange)
     }
 
-    /// Keeps the snapshot of the transaction's start, and the table locks of the statement that has just run.
-    pub fn keep(&mut self, id: SnapshotId, snapshot: &Rc<Snapshot>, is_ahead: bool) {
-        let new = || Transaction {
-            snapshot: snapshot.clone(),
+    /// Keeps that, and the table locks of the statement that has just run.
+    pub fn keep(
+        &mut self,
+        id: SnapshotId,
+        Kept { start, snapshot, needs_snapshot, is_ahead }: Kept,
+    ) {
+        let transaction = self.open.entry(id).or_insert_with(|| Transaction {
+            start,
+            began: snapshot.taken.clone(),
+            horizon: None,
+            last_ticket: 0,
             locks: Vec::with_capacity(8),
             doubtful_locks: 0,
-            first: snapshot.clone(),
-        };
-        let Transaction { snapshot: start, locks, doubtful_locks, .. } =
-            self.open.entry(id).or_insert_with(new);
-        start.clone_from(snapshot);
+        });
+        transaction.start = start;
+        if needs_snapshot {
+            transaction.horizon.get_or_insert_with(|| snapshot.clone());
+        }
+        let Transaction { locks, doubtful_locks, .. } = transaction;
         // The log has the uses of a run only if that has counted.
         let is_unused = |lock: &mut Lock| {
             log::with(|log| log::uses_among(log.earlier_entries()).all(|it| it != *lock))
@@ -142,10 +176,8 @@ impl Transactions {
 
     /// `before_renewal` must end any subtransaction.
     pub fn tend(&mut self, before_renewal: impl FnOnce()) {
-        let holds = self
-            .open
-            .values()
-            .flat_map(|it| it.locks.iter().map(|&lock| (lock, it.first.taken_at)));
+        let holds =
+            self.open.values().flat_map(|it| it.locks.iter().map(|&lock| (lock, it.began.at)));
         self.snapshots.tend(|| {
             before_renewal();
             lasting::publish(holds);

@@ -16,6 +16,7 @@ use crate::capture::transaction::read_committed;
 use crate::data::position;
 use crate::data::table::{Entry, Table, place_of};
 use crate::pg::backend::message_start;
+use crate::pg::backend::{Local, now};
 use crate::pg::lifetime::PerClient;
 use crate::pg::settings::threshold;
 
@@ -207,8 +208,16 @@ pub fn may_meet_debtors() -> bool {
     HAS_INHERITED.get()
 }
 
+/// Runs `add`, which makes the entry for a value whose lock, if any, the transaction got in a lane.
+pub fn displacing<R>(add: impl FnOnce() -> R) -> R {
+    DISPLACES.during(true, add)
+}
+
+static DISPLACES: Local<bool> = Local::new(false);
+
 /// Whether all rows with this entry, but the one at `own`, are uncommitted ones of transactions that
 /// [owe](super::owed) locks. Those will wait for the value's holder, who must therefore not wait for them.
+/// While it is [`displacing`], optimistic writers of the value are rolled back first.
 ///
 /// # Safety
 /// These are arguments of `aminsert`.
@@ -222,9 +231,18 @@ pub unsafe fn has_only_debtors(
     let dirty = &raw mut dirty;
     // SAFETY: as the caller promises. Such a snapshot names the running writer of the row that it found last.
     unsafe {
-        !finds(relation, index, &keys_of(index, entry), dirty, |tid| {
-            place_of(tid) != place_of(own) && !super::owed::is_debtor((*dirty).xmin)
-        })
+        let is_other =
+            |tid| place_of(tid) != place_of(own) && !super::owed::is_debtor((*dirty).xmin);
+        loop {
+            let seen_at = now();
+            if !finds(relation, index, &keys_of(index, entry), dirty, is_other) {
+                return true;
+            }
+            if !DISPLACES.get() || (*dirty).xmin == pg_sys::InvalidTransactionId {
+                return false;
+            }
+            super::unlocked::displace((*dirty).xmin, seen_at);
+        }
     }
 }
 

@@ -20,3 +20,10 @@ pub fn is_each_statement_synchronized() -> bool {
     level == SYNCHRONIZED && isolation::is_read_committed()
         || level != LOCAL && isolation::allows_lost_updates()
 }
+
+/// Whether a statement's snapshot is behind a barrier, be it the statement's or the transaction's.
+pub fn is_synchronized() -> bool {
+    // SAFETY: a plain global.
+    let level = unsafe { LEVEL };
+    level == SYNCHRONIZED || is_each_statement_synchronized()
+}

@@ -1,7 +1,6 @@
 //! Waits for the transactions on this member that have a row without having locked it in the group,
 //! as every writer has while `interlock.locking` is off.
 
-use interlock_link::Ask;
 use interlock_writeset::Key;
 use pgrx::pg_sys::{self, ItemPointerData, MultiXactStatus, Relation, TransactionId, XLTW_Oper};
 
@@ -10,9 +9,9 @@ use crate::capture::convoy;
 use crate::data::blockers;
 use crate::data::keys::{Precision, Strength};
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
-use crate::locks::{owed, spare, undecided};
-use crate::pg::backend::now;
-use crate::pg::{link, lock_timeout};
+use crate::locks::{owed, spare, undecided, unlocked};
+use crate::pg::backend::{Local, now};
+use crate::pg::{lock_queue, lock_timeout};
 use crate::write_set::claimant::Claimant;
 
 /// Waits for the running transactions that keep a row from being locked so strongly.
@@ -21,7 +20,11 @@ use crate::write_set::claimant::Claimant;
 /// `relation` is open, and has a version at `tid`.
 pub unsafe fn wait_for_holders(relation: Relation, tid: ItemPointerData, strength: Strength) {
     // SAFETY: as the caller promises.
-    unsafe { wait_for_holders_if(relation, tid, strength, |_| true) };
+    unsafe {
+        if !DISPLACES.get().is_some_and(|it| displace_unlocked(relation, tid, it)) {
+            wait_for_holders_if(relation, tid, strength, |_| true);
+        }
+    }
 }
 
 /// Likewise, if they are all convoys. Returns whether it has waited.
@@ -39,35 +42,59 @@ pub unsafe fn wait_for_convoys(
     unsafe { wait_for_holders_if(relation, tid, strength, owed::is_convoy) }
 }
 
-/// Clears a row of those who only [owe](owed) its lock, for a transaction that got that lock in a lane.
-///
-/// A convoy ends by itself. A bulk statement would wait for us, so it is rolled back.
+/// How strong a lock the transaction has from its lane on the row that it is about to take here.
+static DISPLACES: Local<Option<Strength>> = Local::new(None);
+
+/// Has `take` write or lock a row whose lock the transaction got in a lane. Whoever is in its way lacks
+/// that lock, being optimistic or only [owing](owed) it, and so is displaced and not waited for.
 ///
 /// # Safety
 /// As for [`wait_for_holders`].
-pub unsafe fn displace_debtors(relation: Relation, tid: ItemPointerData, strength: Strength) {
-    // SAFETY: as the caller promises. The holders were running a moment ago, so their parents are still known.
-    unsafe {
-        let (mut tid, seen_at) = (newest_version(relation, tid), now());
-        let version = Version::pin(relation, place_of(tid));
-        let mut holders = blockers::holders(&version, strength == Strength::Update);
-        holders.retain(|&xid| match strength {
-            Strength::KeyShare => version.replacement().0 && version.last_writer() == Some(xid),
-            Strength::Share => version.last_writer() == Some(xid),
-            _ => true,
-        });
-        version.release();
-        for xid in holders.into_iter().filter(|&xid| owed::is_debtor(xid)) {
-            if !owed::is_convoy(xid) {
-                let pids =
-                    vec![pg_sys::BackendXidGetPid(pg_sys::SubTransGetTopmostTransaction(xid))];
-                link::ask(&Ask::RollBack { pids, seen_at_nanos: seen_at.as_nanos() as u64 });
-            }
-            let tid = &raw mut tid;
-            lock_timeout::during(0, || {
-                pg_sys::XactLockTableWait(xid, relation, tid, XLTW_Oper::XLTW_Lock)
+pub unsafe fn displacing<R>(
+    (relation, tid): (Relation, ItemPointerData),
+    strength: Strength,
+    take: impl FnOnce() -> R,
+) -> R {
+    // SAFETY: as the caller promises.
+    unsafe { displace_unlocked(relation, tid, strength) };
+    DISPLACES.during(Some(strength), take)
+}
+
+/// Returns whether there was anybody to displace.
+unsafe fn displace_unlocked(relation: Relation, tid: ItemPointerData, strength: Strength) -> bool {
+    let mut has_displaced = false;
+    loop {
+        // SAFETY: as the caller promises.
+        let (tid, seen_at, holders) = unsafe {
+            let (tid, seen_at) = (newest_version(relation, tid), now());
+            let version = Version::pin(relation, place_of(tid));
+            let mut holders = blockers::holders(&version, strength == Strength::Update);
+            holders.retain(|&xid| match strength {
+                Strength::KeyShare => version.replacement().0 && version.last_writer() == Some(xid),
+                Strength::Share => version.last_writer() == Some(xid),
+                _ => true,
             });
+            version.release();
+            (tid, seen_at, holders)
+        };
+        if holders.is_empty() {
+            return has_displaced;
         }
+        has_displaced = true;
+        // Those who queue for the row would get it first. Beside a weak lock, they may have their own.
+        let queue_mode = match strength {
+            Strength::Update => Some(pg_sys::AccessExclusiveLock),
+            Strength::NoKeyUpdate => Some(pg_sys::ExclusiveLock),
+            Strength::Share | Strength::KeyShare => None,
+        };
+        // SAFETY: as the caller promises.
+        let queue = lock_queue::tuple_tag(unsafe { (*relation).rd_id }, tid);
+        if let Some(mode) = queue_mode.filter(|_| lock_queue::is_held(&queue))
+            && !holders.iter().copied().any(owed::is_convoy)
+        {
+            unlocked::roll_back(lock_queue::ahead_of_request(&queue, mode as _), seen_at);
+        }
+        holders.into_iter().for_each(|xid| unlocked::displace(xid, seen_at));
     }
 }
 
@@ -134,6 +161,9 @@ pub unsafe fn after_writer<R>(
                 last_writer(relation, tid).filter(|&(xid, _)| Some(xid) != awaited)
             {
                 if pg_sys::TransactionIdIsInProgress(xid) {
+                    if DISPLACES.get().is_some_and(|it| displace_unlocked(relation, tid, it)) {
+                        continue;
+                    }
                     spare::give_back();
                     // Waiters queue as in PostgreSQL, where an applier finds them. One that may
                     // share the row already must not wait behind those that wait for it.

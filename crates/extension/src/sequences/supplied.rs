@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{class_of, counter, draws, open, page};
 use crate::data::last_change;
+use crate::locks;
 use crate::pg::backend::Local;
 use crate::pg::lifetime::PerClient;
 
@@ -17,13 +18,15 @@ pub struct Value {
     pub value: i64,
     /// The position that the sequence was as of.
     pub seen: Position,
+    /// [`last_change::reopenings`] from before its statement first had its table.
+    pub reopenings: u64,
 }
 
 impl Value {
-    /// Whether its sequence may have been altered since, so that a transaction which used it could not commit.
-    /// Nothing locks the sequence while a statement is put aside, or falls back.
+    /// Whether its sequence may have been altered since it was drawn, or another may have had its table.
+    /// Nothing locks either while a statement is put aside, or falls back.
     pub fn is_stale(&self) -> bool {
-        last_change::of_schema() > self.seen
+        last_change::of_schema() > self.seen || last_change::reopenings() != self.reopenings
     }
 }
 
@@ -50,6 +53,8 @@ pub(super) fn pop(sequence: &PgRelation) -> Option<i64> {
     }
     let is_its = |it: &mut Value| it.sequence == sequence.oid().to_u32() && !it.is_stale();
     let Value { value, seen, .. } = INHERITED.with(|all| all.extract_if(.., is_its).next())?;
+    // Otherwise a table lock may have come and gone without this member.
+    locks::tables::have_stood_since(seen).then_some(())?;
     draws::note_from(sequence.oid(), seen, &class_of(sequence).name());
     Some(value)
 }

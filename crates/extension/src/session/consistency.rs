@@ -347,9 +347,7 @@ pub fn before_next_transaction() {
 
 /// Whether the statement that is starting has passed no barrier, and would see more after one.
 pub fn may_take_stale_snapshot() -> bool {
-    // SAFETY: a plain global.
-    let is_synchronized = unsafe { LEVEL == SYNCHRONIZED } || is_each_statement_synchronized();
-    !is_synchronized
+    !crate::pg::barriers::is_synchronized()
         && (isolation::is_read_committed() || !snapshot::has_run() || snapshot::is_unused())
 }
 

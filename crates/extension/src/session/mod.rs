@@ -219,11 +219,15 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                 if !set.name.is_null() && text(set.name).eq_ignore_ascii_case("seed") {
                     pins::seeded();
                 }
-                if !set.name.is_null() && text(set.name) == "TRANSACTION SNAPSHOT" {
+                let imports = !set.name.is_null() && text(set.name) == "TRANSACTION SNAPSHOT";
+                if imports {
                     local_ids::snapshots::before_import(set);
                     transaction::snapshot::note_imported();
                 }
                 run();
+                if imports {
+                    crate::schema::online::young_indexes::after_import();
+                }
                 use pg_sys::VariableSetKind::{VAR_RESET, VAR_RESET_ALL};
                 consistency::after_set(matches!(set.kind, VAR_RESET | VAR_RESET_ALL));
             }

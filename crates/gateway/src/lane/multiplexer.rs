@@ -12,10 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::snapshot::{Ledger, Snapshot};
 
-/// Statements that one lane knows. Past it, it forgets the one that has gone unused for longest.
-const STATEMENTS_MAX: usize = 512;
-
-/// A statement for a lane. The multiplexer fills in the numbers of `run`'s statement and snapshot, and whether it may draw.
+/// A statement for a lane. The multiplexer fills in the numbers of `run`'s statement and snapshot, and lets a text draw that is known to.
 pub struct Question<'a> {
     /// Equal digests mean equal statements.
     pub digest: [u8; 16],
@@ -84,12 +81,13 @@ pub struct Multiplexer<W> {
     last_ticket: Ticket,
     waiting: FxHashMap<Ticket, Pending<W>>,
     statements: FxHashMap<[u8; 16], Defined>,
+    statements_max: usize,
     ledger: Rc<Ledger>,
     is_finding_blockers: bool,
 }
 
 impl<W> Multiplexer<W> {
-    pub fn new() -> Self {
+    pub fn new(statements_max: usize) -> Self {
         let (outgoing, incoming, encoded, waiting, statements, ledger) = Default::default();
         Self {
             outgoing,
@@ -98,6 +96,7 @@ impl<W> Multiplexer<W> {
             last_ticket: 0,
             waiting,
             statements,
+            statements_max,
             ledger,
             is_finding_blockers: false,
         }
@@ -106,7 +105,8 @@ impl<W> Multiplexer<W> {
     pub fn ask(&mut self, question: Question, waiter: W) {
         let Question { digest, text, types, snapshot, run } = question;
         let (statement, draws) = self.define(digest, text, types);
-        let (id, may_draw) = (snapshot.as_ref().map(|it| it.id), draws && !run.is_ahead);
+        let id = snapshot.as_ref().map(|it| it.id);
+        let may_draw = (draws || run.may_draw) && !run.is_ahead;
         let ticket = self.send(&Request::Run(Run { statement, snapshot: id, may_draw, ..run }));
         self.waiting
             .insert(ticket, Pending { waiter, snapshot, is_last: run.is_last, digest, may_draw });
@@ -149,7 +149,7 @@ impl<W> Multiplexer<W> {
             return (defined.number, defined.draws);
         }
         let mut statement = self.statements.len() as u32;
-        if self.statements.len() >= STATEMENTS_MAX
+        if self.statements.len() >= self.statements_max
             && let Some((&oldest, it)) = self.statements.iter().min_by_key(|it| it.1.last_used)
         {
             statement = it.number;

@@ -135,6 +135,8 @@ pub fn gateway(config: &Config, postgres: &Postgres) -> Result<GatewayConfig> {
     clients.key.as_deref().map(secret::read).transpose()?;
     let clients_max = clients.connections_max.unwrap_or(defaults.clients_max);
     let sockets_max = client_sockets_max(&sizing);
+    // A lane keeps room for two statements.
+    let halvings = config.replication.threshold_halvings.unwrap_or(0).min(8);
     Ok(GatewayConfig {
         member: config.id,
         load_balance: clients.load_balance,
@@ -154,6 +156,7 @@ pub fn gateway(config: &Config, postgres: &Postgres) -> Result<GatewayConfig> {
             running_max: clients.running_max.unwrap_or(defaults.running_max),
             clients_max: clients_max.min(sockets_max - sockets_max / 16),
             sockets_max,
+            lane_statements_max: defaults.lane_statements_max >> halvings,
             queue_wait_max: clients
                 .queue_wait_max_ms
                 .map_or(defaults.queue_wait_max, Duration::from_millis),

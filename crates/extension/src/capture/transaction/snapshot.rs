@@ -279,6 +279,12 @@ pub fn note_imported() {
     STATE.with(|it| (it.is_fixed, it.is_imported) = (true, true));
 }
 
+/// The transaction has run statements in a lane, and goes on as if they had run here.
+pub fn note_taken_over() {
+    let is_fixed = !isolation::is_read_committed();
+    STATE.with(|it| (it.has_run, it.is_fixed, it.has_ended) = (true, is_fixed, is_fixed));
+}
+
 pub fn is_imported() -> bool {
     STATE.with(|it| it.is_imported)
 }

@@ -29,6 +29,13 @@ impl Start {
     /// # Safety
     /// `snapshot` is a live MVCC snapshot.
     unsafe fn at(snapshot: Snapshot, has_moved: bool) -> Self {
+        // SAFETY: as the caller promises.
+        unsafe { Self::at_position(snapshot, position::of_snapshot(snapshot), has_moved) }
+    }
+
+    /// # Safety
+    /// `snapshot` is an MVCC snapshot. Only one that has overflowed must be live.
+    unsafe fn at_position(snapshot: Snapshot, position: Position, has_moved: bool) -> Self {
         // SAFETY: as the caller promises, and its lists are as long as it says.
         unsafe {
             let it = &*snapshot;
@@ -41,7 +48,6 @@ impl Start {
             if it.suboverflowed {
                 read_committed::keep_horizon(snapshot);
             }
-            let position = position::of_snapshot(snapshot);
             Self { position, xmax, running, overflowed_from, has_moved, is_left_behind: false }
         }
     }
@@ -58,6 +64,20 @@ pub fn position() -> Position {
         let start = unsafe { Start::at(position::statement_snapshot(), false) };
         START.with(|it| it.insert(start).position)
     })
+}
+
+/// The transaction began in a lane, with a snapshot at this position.
+///
+/// # Safety
+/// `snapshot` is an MVCC snapshot. Only one that has overflowed must be live.
+pub unsafe fn take_over(snapshot: Snapshot, position: Position) {
+    if isolation::is_read_committed() {
+        position::OF_FIRST_STATEMENT.set(Some(position));
+        if isolation::first_writer_wins() {
+            // SAFETY: as the caller promises.
+            START.set(Some(unsafe { Start::at_position(snapshot, position, false) }));
+        }
+    }
 }
 
 /// The transaction has taken a lock by name. From now on it counts as having begun at `snapshot`, unless

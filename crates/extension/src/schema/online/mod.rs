@@ -17,6 +17,7 @@ pub mod sort;
 pub mod steps;
 pub mod unique;
 pub mod worker;
+pub mod young_indexes;
 
 pub use self::drop::{drop_index, is_concurrent_drop};
 pub use self::steps::apply;

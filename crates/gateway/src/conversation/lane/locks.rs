@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use interlock_link::lane::{Done, Locking, Needs, Reason};
+use interlock_link::lane::{Done, Locking, Needs, Reason, Waiter};
 use interlock_link::{Consistency, Lock, LockMode, LockRefusal, RowStrength, Writes};
 use interlock_wire::Diagnostic;
 use interlock_writeset::{HeldLocks, Key, Position, codec};
@@ -43,9 +43,9 @@ impl Locks {
         first.is_some_and(|it| it.needs.locks != second.needs.locks || count(it) != count(second))
     }
 
-    /// For [`Continuation::statement_snapshot`](interlock_link::lane::Continuation::statement_snapshot).
-    pub fn statement_snapshot(&self) -> &[u8] {
-        self.first_run.as_ref().and_then(Answer::done).map_or(&[], |it| it.statement_snapshot)
+    /// For [`Continuation::waiter`](interlock_link::lane::Continuation::waiter).
+    pub fn waiter(&self) -> Option<Waiter<'_>> {
+        self.first_run.as_ref().and_then(Answer::done).map(Waiter::of)
     }
 
     /// The running statement's last run counts, and so do its locks.

@@ -88,6 +88,8 @@ struct Asked {
     statement: Rc<Statement>,
     values: Box<[u8]>,
     messages: Messages,
+    /// The lane has asked for leave to draw, and may since have forgotten the text.
+    draws: bool,
 }
 
 impl LaneTransaction {
@@ -103,12 +105,13 @@ impl LaneTransaction {
         let is_needed = !(snapshot.is_empty() && self.drawn.is_empty());
         is_needed.then_some(Continuation {
             snapshot,
+            horizon: self.buffer.horizon(),
             began,
             drawn: &self.drawn,
             written,
             locks: self.locks.held,
             spare_locks: &self.spare_locks,
-            statement_snapshot: self.locks.statement_snapshot(),
+            waiter: self.locks.waiter(),
         })
     }
 }
@@ -250,7 +253,7 @@ impl Conversation {
                 && asked.messages.ends_batch
                 && !self.is_in_lane_block(),
             is_ahead: self.is_running_ahead(),
-            may_draw: false,
+            may_draw: asked.draws,
             sequences: &self.session.state[self.session.settings_bytes..],
             written: buffer.written(),
         };
@@ -274,6 +277,14 @@ impl Conversation {
                 self.lane().drawn = done.needs.drawn[..].into();
                 Err(Fallback::Refused(Reason::Rival))
             }
+            // A backend locks only the rows that are fetched.
+            lane::Reply::Done(done)
+                if !done.needs.locks.is_empty()
+                    && let Err(reason) = self.check_results(&asked, done) =>
+            {
+                self.lane().drawn = done.needs.drawn[..].into();
+                Err(reason)
+            }
             lane::Reply::Done(done)
                 if let Some(question) = self.lock_question_for(&asked, done) =>
             {
@@ -284,7 +295,7 @@ impl Conversation {
                 self.complete(asked, done, answer.snapshot.clone()).map(|()| true)
             }
             lane::Reply::FallBack(Reason::Draws, _) => {
-                self.lane().state = State::Running(asked);
+                self.lane().state = State::Running(Asked { draws: true, ..asked });
                 Ok(false)
             }
             &lane::Reply::FallBack(reason, drawn) => {
@@ -451,6 +462,12 @@ impl Conversation {
 
 impl Asked {
     fn new(number: u64, Execution { source, values, messages }: Execution) -> Self {
-        Self { number, statement: source.statement(), values: values.into(), messages }
+        Self {
+            number,
+            statement: source.statement(),
+            values: values.into(),
+            messages,
+            draws: false,
+        }
     }
 }

@@ -85,7 +85,8 @@ impl Lanes {
         }
         let own = all.iter().filter(|it| it.role.id == role.id).count();
         if home.pool.borrow().may_start_lane(own, all.len()) {
-            let lane = Rc::new(Lane::new(role, session, now));
+            let statements_max = home.shared.config.limits.lane_statements_max;
+            let lane = Rc::new(Lane::new(role, session, statements_max, now));
             all.push(lane.clone());
             tokio::task::spawn_local(task::run(lane.clone(), home.clone()));
             return Some(lane);
@@ -108,8 +109,8 @@ impl Lanes {
 }
 
 impl Lane {
-    fn new(role: &PoolRole, session: &Session, now: Duration) -> Self {
-        let (mut multiplexer, state) = (Multiplexer::new(), Some(&*session.state));
+    fn new(role: &PoolRole, session: &Session, statements_max: usize, now: Duration) -> Self {
+        let (mut multiplexer, state) = (Multiplexer::new(statements_max), Some(&*session.state));
         let adoption = Adoption {
             write_locks: WriteLocks::ByMode,
             is_another_client: true,

@@ -1,0 +1,20 @@
+# An insert used a number that was drawn past a table lock
+
+**State:** mended
+
+**Scripts:** `lanes/lane-draws-past-a-table-lock-and-repeats-a-number.py` (K252).
+
+**Found by** an independent test of lanes.
+
+**How it showed.** An export up to `max(number)` under `LOCK TABLE` missed tickets for good, and a `setval` under that lock repeated numbers.
+
+**Cause.** A statement holds no table while it waits for a value, or for a backend. Only a schema change made its values stale.
+
+**Fix.** A value notes how often the member had reopened a table when its statement began, and is stale once that has moved. The statement keeps its snapshot in the lane, so its table is claimed from before the draw.
+A backend also drops the value unless the member has held the group's table locks ever since.
+
+**Test.** `transactions::lane_parity::with_a_full_pool`.
+
+**Cost.** The end of any table lock skips the values of the inserts that are under way in lanes, and sends those to backends. A backend asks its member once for each value that it inherits.
+
+**Options.** Keeping the tables while the statement is aside, and handing them over, would skip no value. But a first statement that falls back would then need its lane until it has a backend.

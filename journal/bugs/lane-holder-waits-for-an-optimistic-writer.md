@@ -1,0 +1,21 @@
+# A holder that left its lane waited for a later optimistic writer
+
+**State:** mended
+
+**Scripts:** `lanes/lane-holder-waits-for-a-later-optimistic-writer.py` (K259).
+
+**Found by** an independent test of lanes.
+
+**How it showed.** The holder's `SAVEPOINT` had no answer until the other block ended.
+
+**Cause.** A lane's lock is not in the heap, so the other got the row there. A takeover rolled back only those who owe their locks.
+
+**Fix.** It rolls back whoever has its row or its new value in the heap, since none of them has the group's lock. So it does with those who queue for the row.
+
+**Test.** `transactions::lane_hand_overs::a_holder_that_leaves_its_lane_waits_for_no_optimistic_writer`.
+
+**Cost.** None.
+
+**Tried and failed.** Clearing the row and the value once, before the write, still hung in that test: a second optimistic writer got in. Now the waits themselves displace.
+
+**Left.** By reading, a writer that takes the row between our last look and the heap's own is still waited for.

@@ -1,0 +1,198 @@
+//! What a lane holds for a transaction, and what a backend gets with it.
+
+use interlock_tests::{Group, Session, Stopped, wait_until};
+
+use super::lane_bypasses::{begin, fallbacks, start, tell};
+use super::row_locks::blocked;
+
+/// No lane admits this.
+const LEAVE: &str = "SELECT pg_sleep(0)";
+
+#[test]
+fn a_waiter_that_leaves_its_lane_while_its_table_is_closed_goes_before_that_lock() {
+    let group = start(2, &["clients.force_lanes=true"]);
+    let [clerk, other, agency] = [1, 2, 1].map(|id| group.session(id));
+    let (kiosk, observer) = (group.session(2), group.backdoor(2));
+    let rivals = || group.status(2).gateway.lane_fallbacks.get("rival").copied();
+    tell(&group, 2, |train| {
+        let booking = format!("booking_{train}");
+        clerk.run(&format!(
+            "CREATE TABLE {booking} (id int PRIMARY KEY, train int REFERENCES {train})"
+        ));
+        let sell = |id| {
+            format!(
+                "INSERT INTO {booking} SELECT {id}, 1 WHERE NOT EXISTS (SELECT FROM {booking} WHERE train = 1)"
+            )
+        };
+        kiosk.run(&format!("TABLE {booking}"));
+        clerk.run(&format!("BEGIN; SELECT FROM {train} WHERE id = 1 FOR UPDATE"));
+        // The lock first waits for this, and closes the table only once the sale has begun.
+        other.run(&format!("BEGIN; INSERT INTO {booking} VALUES (9, 2)"));
+        let locked = format!("BEGIN; LOCK {booking} IN EXCLUSIVE MODE; {}; COMMIT", sell(1));
+        let locked = blocked(&group, &agency, &locked);
+        let before = (fallbacks(&group, 2), rivals());
+        let sale = blocked(&group, &kiosk, &sell(2));
+        other.run("COMMIT");
+        let is_closed = format!(
+            "SELECT FROM pg_locks WHERE relation = '{booking}'::regclass AND mode = 'ExclusiveLock'"
+        );
+        let is_in_lane = || (fallbacks(&group, 2), rivals()) == before;
+        wait_until("the table is closed", || !observer.run(&is_closed).is_empty() || !is_in_lane());
+        let has_stayed = is_in_lane();
+        clerk.run("COMMIT");
+        for outcome in [sale.wait(), locked.wait()] {
+            assert!(outcome.as_ref().err().is_none_or(|it| it.code == "40001"), "{outcome:?}");
+        }
+        agency.run("ROLLBACK");
+        assert_eq!(clerk.number(&format!("SELECT count(*) FROM {booking} WHERE train = 1")), 1);
+        has_stayed && rivals() > before.1
+    });
+}
+
+/// Gives 20 rows `n = 5`, and returns a query that counts those by a cached plan.
+fn count_by_cached_plan(group: &Group, seat: &str) -> String {
+    group.run(&format!(
+        "UPDATE {seat} SET n = id % 100;
+         CREATE FUNCTION count_{seat}() RETURNS int8 STABLE LANGUAGE plpgsql SET enable_seqscan = off
+             AS 'BEGIN RETURN (SELECT count(*) FROM {seat} WHERE n = 5); END'"
+    ));
+    format!("SELECT count_{seat}()")
+}
+
+/// Halves that count, and has every idle backend plan it with a new index. `finish` lets the index be built.
+fn index_and_plan(group: &Group, seat: &str, count: &str, finish: impl FnOnce()) {
+    group.run(&format!("UPDATE {seat} SET n = 7 WHERE n = 5 AND id < 1000"));
+    finish();
+    group.wait_for_indexes();
+    let planners: Vec<_> = (0..8).map(|_| group.session(2)).collect();
+    planners.iter().for_each(|it| assert_eq!(it.value(&format!("BEGIN; {count}")), "10"));
+    planners.iter().for_each(|it| drop(it.run("COMMIT")));
+}
+
+#[test]
+fn a_snapshot_that_leaves_its_lane_reads_no_index_that_was_finished_after_it() {
+    let group = start(2, &[]);
+    let clerk = group.optimistic(2);
+    tell(&group, 2000, |seat| {
+        let count = count_by_cached_plan(&group, seat);
+        let worker = Stopped::worker(&group, 2);
+        group.session(1).run(&format!("CREATE INDEX CONCURRENTLY ON {seat} (n)"));
+        group.session(2).run(&format!("TABLE {seat} LIMIT 0"));
+        let entered =
+            begin(&group, 2, &clerk, "BEGIN", &format!("SELECT FROM {seat} WHERE id = 1"));
+        index_and_plan(&group, seat, &count, || drop(worker));
+        assert_eq!(clerk.value(&count), "20");
+        clerk.run("ROLLBACK");
+        entered
+    });
+}
+
+#[test]
+fn an_imported_snapshot_reads_no_index_that_was_built_after_it() {
+    const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+    let group = start(2, &[]);
+    let (exporter, importer) = (group.session(2), group.session(2));
+    tell(&group, 2000, |seat| {
+        let count = count_by_cached_plan(&group, seat);
+        let snapshot = exporter.value(&format!("{BEGIN}; SELECT pg_export_snapshot()"));
+        let build = format!("CREATE INDEX CONCURRENTLY ON {seat} (n)");
+        index_and_plan(&group, seat, &count, || drop(group.session(1).run(&build)));
+        importer.run(&format!("{BEGIN}; SET TRANSACTION SNAPSHOT '{snapshot}'"));
+        assert_eq!(importer.value(&count), "20");
+        true
+    });
+}
+
+#[test]
+fn an_idle_reader_holds_back_no_vacuum_and_still_loses_to_an_earlier_writer() {
+    let group = start(1, &[]);
+    let (reader, writer, observer) = (group.session(1), group.session(1), group.backdoor(1));
+    let snapshots =
+        "SELECT FROM pg_stat_activity WHERE state LIKE 'fastpath%' AND backend_xmin IS NOT NULL";
+    for steps in [&[][..], &[LEAVE], &["UPDATE seat SET n = 7 WHERE id = 2", LEAVE]] {
+        for (id, error) in [(1, Some("40001")), (3, None)] {
+            tell(&group, 3, |seat| {
+                let entered = begin(&group, 1, &reader, "BEGIN", &format!("TABLE {seat}"));
+                wait_until("the lane has no snapshot", || observer.run(snapshots).is_empty());
+                writer.run(&format!("UPDATE {seat} SET n = 1 WHERE id = 1"));
+                writer.run(&format!("VACUUM {seat}"));
+                steps.iter().for_each(|it| drop(reader.run(&it.replace("seat", seat))));
+                let sale = reader.try_run(&format!("UPDATE {seat} SET n = 2 WHERE id = {id}"));
+                assert_eq!(sale.err().map(|it| it.code).as_deref(), error, "{steps:?}");
+                reader.run("COMMIT");
+                entered
+            });
+        }
+    }
+}
+
+#[test]
+fn a_holder_that_leaves_its_lane_waits_for_no_optimistic_writer() {
+    let group = start(1, &[]);
+    let (holder, observer) = (group.session(1), group.backdoor(1));
+    let rivals = [(); 2].map(|()| group.optimistic(1));
+    let waiters = "SELECT FROM pg_locks WHERE NOT granted";
+    for (own, rival) in [
+        ("UPDATE seat SET n = 1", "UPDATE seat SET n = 2"),
+        ("SELECT FROM seat FOR SHARE", "DELETE FROM seat"),
+        ("INSERT INTO seat VALUES (2, 1)", "INSERT INTO seat VALUES (2, 2)"),
+    ] {
+        tell(&group, 1, |seat| {
+            let entered = begin(&group, 1, &holder, "BEGIN", &own.replace("seat", seat));
+            if entered {
+                let write = format!("BEGIN; SAVEPOINT work; {}", rival.replace("seat", seat));
+                rivals.iter().for_each(|it| drop(it.run("SET interlock.retries = 0")));
+                rivals[0].run(&write);
+                let second = rivals[1].send(&write);
+                wait_until("the second waits for the first", || !observer.run(waiters).is_empty());
+                let leaves = holder.send(LEAVE);
+                wait_until("the holder goes on", || leaves.is_answered());
+                leaves.wait().unwrap();
+                holder.run("COMMIT");
+                rivals[0].fails("COMMIT", "40001");
+                let _ = second.wait();
+            }
+            rivals.iter().chain([&holder]).for_each(|it| drop(it.try_run("ROLLBACK")));
+            entered
+        });
+    }
+}
+
+#[test]
+fn a_migration_waits_for_no_reader_of_another_table() {
+    let group = start(1, &["clients.force_lanes=true"]);
+    group.run(
+        "DO $$ BEGIN FOR n IN 1..260 LOOP EXECUTE format('CREATE TABLE t%s (id int)', n); END LOOP; END $$",
+    );
+    let (idle, owner, observer) = (group.session(1), group.session(1), group.backdoor(1));
+    let read = |session: &Session, table: u32| {
+        wait_until("a lane has the table", || {
+            session.run("ROLLBACK");
+            begin(&group, 1, session, "BEGIN", &format!("TABLE t{table}"))
+        });
+    };
+    // These two would share a slot, if a lane hashed its tables into 251.
+    let pairs =
+        "SELECT substr(one.relname, 2), substr(other.relname, 2) FROM pg_class one, pg_class other
+                  WHERE one.relname ~ '^t\\d' AND other.relname ~ '^t\\d' AND one.oid <> other.oid
+                    AND (one.oid::int8 - other.oid::int8) % 251 = 0 LIMIT 1";
+    let pair = observer.value(pairs);
+    let [busy, other] =
+        <[&str; 2]>::from(pair.split_once('|').unwrap()).map(|it| it.parse().unwrap());
+    read(&idle, other);
+    let mut readers = [(); 2].map(|()| group.session(1));
+    read(&readers[0], busy);
+    let migration = blocked(&group, &owner, &format!("ALTER TABLE t{busy} ADD note text"));
+    // The table always has a reader, and each soon ends.
+    wait_until("the migration is done", || {
+        readers[1].run("BEGIN");
+        let next = readers[1].send(&format!("SELECT FROM t{busy}"));
+        let waiters = "SELECT FROM pg_locks WHERE NOT granted";
+        wait_until("it reads or waits", || next.is_answered() || !observer.run(waiters).is_empty());
+        readers[0].run("COMMIT");
+        next.wait().unwrap();
+        readers.swap(0, 1);
+        migration.is_answered()
+    });
+    migration.wait().unwrap();
+}
