@@ -44,6 +44,8 @@ impl Shared {
         if is_replica == self.is_replica() {
             return;
         }
+        // Its departure may be on its way into the log, and only a plain start makes that harmless.
+        self.hooks.lives.forget();
         if !is_replica {
             // Proposals keep their order, so no commit of this member's is logged before it counts in voiding.
             self.announce(Command::Void(VoidCommand::Start(rand::random())));

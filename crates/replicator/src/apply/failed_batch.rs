@@ -75,6 +75,29 @@ impl ApplyLoop {
         Ok(())
     }
 
+    /// Call it when the log says that this member has left. If it votes all the same, that word came late, and
+    /// any later commit could be voided without it. So it applies nothing more until it is waited for again.
+    pub(super) async fn start_again(&mut self) -> Result<(), Failure> {
+        if self.shared.is_replica() {
+            return Ok(());
+        }
+        self.shared.hooks.lives.forget();
+        self.shared.announce(Command::Void(VoidCommand::Start(rand::random())));
+        let mut scout = self.scout(None);
+        let mut standings = self.shared.standings.subscribe();
+        let member = self.shared.config.member;
+        self.shared.voiding.is_halted.store(true, Relaxed);
+        while !scout.machine.reports.counts(member) {
+            let entries = tokio::select! {
+                entries = scout.reader.next(READ_BYTES) => entries.map_err(unreadable)?,
+                _ = standings.wait_for(|_| self.shared.is_replica()) => break,
+            };
+            self.read_ahead(&mut scout, &entries)?;
+        }
+        self.shared.voiding.is_halted.store(false, Relaxed);
+        Ok(())
+    }
+
     /// Takes in another member's proof, once this replica has read every void that the other had.
     pub(super) async fn take_proof(&mut self, proof: Proof) -> Result<(), Failure> {
         if proof.last_voided > self.last_known_void() && self.shared.is_replica() {

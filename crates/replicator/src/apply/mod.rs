@@ -124,6 +124,8 @@ struct ApplyLoop {
     last_record: Position,
     /// A replica applies nothing past this position.
     proven: Position,
+    /// The entries just read say that this member, which had started, is no longer waited for.
+    has_departed: bool,
     /// When the last commit that was read had been proposed.
     last_proposed_at: Option<i64>,
     workers: Workers,
@@ -182,6 +184,7 @@ impl ApplyLoop {
             found,
             last_record: Position::default(),
             proven: Position::default(),
+            has_departed: false,
             last_proposed_at: None,
             workers: Workers::new(shared.clone(), blockers),
             shared,
@@ -252,6 +255,9 @@ impl ApplyLoop {
                         self.confirm_checkpoint().await?;
                     }
                     self.certify(&entries)?;
+                    if std::mem::take(&mut self.has_departed) {
+                        self.start_again().await?;
+                    }
                 }
                 () = self.locks.hear() => {}
                 () = self.sequences.hear() => {}
@@ -282,6 +288,8 @@ impl ApplyLoop {
                 let (position, proposed_at) = (self.machine.stored, self.last_proposed_at);
                 self.tally.last_branch = Some(Branch { position, proposed_at });
             }
+            let member = self.shared.config.member;
+            let was_counted = self.machine.reports.counts(member);
             let read = self.machine.read(entry, |step| {
                 let Step { position, caller, member, proposed_at, mut effect } = step;
                 if self.shared.config.records_batches {
@@ -335,6 +343,10 @@ impl ApplyLoop {
                 }
             });
             read?;
+            let position = self.machine.certifier.position();
+            self.has_departed |= was_counted
+                && !self.machine.reports.counts(member)
+                && self.voids.started_at().is_some_and(|at| at <= position);
             if std::mem::take(&mut has_new_roster) {
                 self.shared.locks.with(|proxy| proxy.losses.date(self.machine.stored));
                 let registration = self.shared.locks.registration();

@@ -25,13 +25,13 @@ pub use state::{Impasse, StuckCommit, VoidError, Voiding, force, log_departures}
 pub enum VoidCommand {
     /// A replicator has started, and drew this number. It serves nobody before this is applied.
     Start(u64),
-    /// This member is no longer in the group.
+    /// This member is no longer in the group. Only releases up to 0.2.0 log it.
     Leave(MemberId),
     /// The proposer cannot apply this commit, and will not try again before its next `Start`.
     Report(Report),
     /// An operator has accepted the loss.
     Force(Force),
-    /// The life of this member that last started, at `changed_at` or before, is over.
+    /// The life of this member that last started, at `changed_at` or before, is over or has lost its vote.
     Absent { member: MemberId, changed_at: Position },
     /// As `Start`, but no life of the proposer since its last `Start` has committed past this position.
     Resume { life: u64, committed_through: Position },

@@ -35,6 +35,8 @@ enum Weakness {
     ResumesAfterReporting,
     /// The earlier life's `Start` need not be in the log yet.
     ResumesBeforeAStartIsLogged,
+    /// A voter that reads of its own departure goes on as before.
+    ServesPastItsDeparture,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -85,6 +87,15 @@ struct State {
     has_diverged: bool,
 }
 
+impl State {
+    /// The member serves nobody until a new start is logged, and forgets nothing.
+    fn start_again(&mut self, member: usize) {
+        let it = &mut self.members[member];
+        (it.life, it.start) = (it.life + 1, None);
+        self.in_flight.insert(Proposal::Start { member, life: it.life });
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Decision {
     at: Position,
@@ -112,6 +123,12 @@ enum Action {
     /// The member comes back with another's database, which lacks the commit.
     Refill(usize),
     Remove(usize),
+    /// The member loses its vote and gets it back. The leader's word of that may or may not name the last start.
+    Switch {
+        member: usize,
+        is_noticed: bool,
+        is_dated: bool,
+    },
     Order,
 }
 
@@ -122,6 +139,8 @@ struct Group {
     has_refills: bool,
     /// Likewise, member 0 alone has faults, and its PostgreSQL may crash.
     has_crashes: bool,
+    /// Likewise, member 0 alone has faults, and may be a replica for a while.
+    has_switches: bool,
 }
 
 impl Group {
@@ -160,6 +179,12 @@ impl Group {
             let crash = |keeps_commit| Action::Crash { member, keeps_commit };
             let restart = Action::Restart { member, keeps_commit: false };
             let faults = [crash(true), crash(false), restart, Action::Refill(member)];
+            let may_fail = member == 0 && state.faults < Self::FAULTS_MAX;
+            actions.extend(faults.into_iter().filter(|_| may_fail));
+        } else if self.has_switches {
+            let switch = |is_noticed, is_dated| Action::Switch { member, is_noticed, is_dated };
+            let restart = Action::Restart { member, keeps_commit: true };
+            let faults = [switch(true, true), switch(false, true), switch(true, false), restart];
             let may_fail = member == 0 && state.faults < Self::FAULTS_MAX;
             actions.extend(faults.into_iter().filter(|_| may_fail));
         } else if state.faults < Self::FAULTS_MAX && !is_removed {
@@ -205,7 +230,12 @@ impl Group {
                 (state.last, 0, VoidCommand::Force(force))
             }
         };
+        let was_counted = state.reports.counts(id(0));
         let mut event = state.reports.decide(at, id(from), command);
+        let has_departed = self.has_switches && was_counted && !state.reports.counts(id(0));
+        if has_departed && !self.has(Weakness::ServesPastItsDeparture) {
+            state.start_again(0);
+        }
         let reporters = state.reports.reporters(position);
         let is_enough = self.has(Weakness::MajoritySuffices)
             || self.has(Weakness::MajorityWithOriginSuffices) && reporters.contains(&id(0));
@@ -242,8 +272,8 @@ impl Model for Group {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.extend(state.commit.is_none().then_some(Action::Commit));
-        let may_order =
-            state.commit.is_some() && !state.has_ordered && !self.has_refills && !self.has_crashes;
+        let has_orders = !(self.has_refills || self.has_crashes || self.has_switches);
+        let may_order = has_orders && state.commit.is_some() && !state.has_ordered;
         actions.extend(may_order.then_some(Action::Order));
         actions.extend(state.in_flight.iter().copied().map(Action::Log));
         (0..MEMBERS).for_each(|member| self.actions_of(state, member, actions));
@@ -306,6 +336,14 @@ impl Model for Group {
                 state.in_flight.insert(Proposal::Leave(member));
                 state.faults += 1;
             }
+            Action::Switch { member, is_noticed, is_dated } => {
+                let absent = Proposal::Absent { member, changed_at: state.reports.changed_at() };
+                state.in_flight.insert(if is_dated { absent } else { Proposal::Leave(member) });
+                if is_noticed {
+                    state.start_again(member);
+                }
+                state.faults += 1;
+            }
             Action::Order => {
                 state.has_ordered = true;
                 state.in_flight.insert(Proposal::Force);
@@ -354,6 +392,13 @@ fn no_crash_lets_the_group_void_a_commit_that_a_client_has_seen() {
 }
 
 #[test]
+fn no_switch_of_sites_lets_the_group_void_a_commit_that_a_client_has_seen() {
+    let checked = Group { has_switches: true, ..Group::default() }.checker().spawn_dfs().join();
+    println!("{} states", checked.unique_state_count());
+    checked.assert_no_discovery(SAFE);
+}
+
+#[test]
 fn each_condition_for_resuming_is_needed() {
     use Weakness::*;
     for weakness in [ForgetsWhatWasCommitted, ResumesAfterReporting, ResumesBeforeAStartIsLogged] {
@@ -376,10 +421,12 @@ fn each_part_of_the_rule_is_needed() {
         TriesAgainAfterReporting,
         SkipsConfirmation,
         HeedsLateAbsences,
+        ServesPastItsDeparture,
     ] {
         let checked = Group {
             weakness: Some(weakness),
             has_refills: weakness == HeedsLateAbsences,
+            has_switches: weakness == ServesPastItsDeparture,
             has_crashes: false,
         }
         .checker()

@@ -33,6 +33,11 @@ impl Reports {
         &self.members
     }
 
+    /// Whether a void needs this member's report.
+    pub fn counts(&self, member: MemberId) -> bool {
+        self.members.contains(&member)
+    }
+
     pub fn changed_at(&self) -> Position {
         self.changed_at
     }

@@ -119,11 +119,15 @@ impl Voiding {
 
 /// Logs the departure of members that were removed, or are replicas. Only the leader calls it, since its view of
 /// the membership is never behind the log that it has read.
+///
+/// By the time that it is logged, that member may vote again. So it counts only if nobody has started or left
+/// meanwhile. Either brings the member back into `members`, and so has this try again.
 pub fn log_departures(shared: &Shared, group: &PeerStatus) {
+    let (changed_at, _) = *shared.voiding.last_change.lock();
     let mut members = shared.voiding.members.lock();
     let has_left = |id: &MemberId| !group.addresses.contains_key(id) || group.replicas.contains(id);
     for member in members.extract_if(.., has_left) {
-        shared.announce(Command::Void(VoidCommand::Leave(member)));
+        shared.announce(Command::Void(VoidCommand::Absent { member, changed_at }));
     }
 }
 
