@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 
 use crate::Volume;
+use crate::bad_blocks::Salvaged;
 
 /// One flat directory. A power cut may undo any change to it made since [`Disk::sync`].
 pub trait Disk: Send + Sync {
@@ -95,7 +96,8 @@ impl Disk for Directory {
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        Ok(Box::new(OpenOptions::new().read(true).write(true).open(self.path.join(name))?))
+        let file = OpenOptions::new().read(true).write(true).open(self.path.join(name))?;
+        Ok(Box::new(Salvaged { file, dir: self.path.clone() }))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

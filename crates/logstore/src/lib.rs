@@ -10,6 +10,7 @@
 
 #![forbid(unsafe_code)]
 
+mod bad_blocks;
 mod disk;
 mod frame;
 mod log;

@@ -1,5 +1,7 @@
 //! Promise 1, when a real member's write or flush of the log ends in an I/O error.
 
+use std::os::unix::fs::PermissionsExt;
+
 use interlock_dev::{Disk, DiskFailure, Rig};
 use interlock_tests::{Group, Load, MemberId, State, eventually, wait_until};
 
@@ -78,4 +80,35 @@ fn a_log_on_a_volume_of_its_own_fails_too() {
     set_failure(&group, 1, Some(DiskFailure::Writes));
     let _change = group.try_session(1).map(|it| it.try_run("CREATE TABLE sale ()"));
     wait_for_stop(&group, 1);
+}
+
+#[test]
+fn a_member_fetches_the_part_of_its_log_that_lies_in_a_bad_block() {
+    let group = Group::start_rigged(3, &[Rig::Disks]);
+    group.run("CREATE TABLE sale (note text)");
+    (0..10).for_each(|_| _ = group.session(3).run("INSERT INTO sale VALUES (repeat('x', 1000))"));
+    group.kill(3);
+    let files =
+        std::fs::read_dir(group.data_dir(3).join("log")).unwrap().map(|it| it.unwrap().path());
+    for segment in files.filter(|it| it.extension().is_some_and(|it| it == "log")) {
+        std::fs::set_permissions(segment, PermissionsExt::from_mode(0o1600)).unwrap();
+    }
+    set_failure(&group, 3, Some(DiskFailure::Block));
+    group.restart(3);
+    group.assert_identical();
+}
+
+#[test]
+fn a_log_that_cannot_be_read_at_all_for_a_while_is_not_given_up() {
+    let group = Group::start_rigged(3, &[Rig::Disks]);
+    group.run("CREATE TABLE sale AS SELECT 1 id");
+    group.members().into_iter().for_each(|id| group.kill(id));
+    for id in group.members() {
+        set_failure(&group, id, Some(DiskFailure::Reads));
+        group.restart(id);
+        wait_for_stop(&group, id);
+    }
+    group.members().into_iter().for_each(|id| set_failure(&group, id, None));
+    group.assert_identical();
+    assert_eq!(group.run("TABLE sale"), ["1"]);
 }

@@ -1,5 +1,5 @@
 // Preloaded into a member and its PostgreSQL, this makes their disk slow, or makes it fail under
-// the group's log. It is steered by the file "disk" beside it, which disk.rs writes.
+// the group's log or its tables. It is steered by the file "disk" beside it, which disk.rs writes.
 
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -19,13 +19,14 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { FLUSHES_FAIL = 1, WRITES_FAIL = 2, SPILLS_FILL = 3 };
+enum { FLUSHES_FAIL = 1, WRITES_FAIL = 2, SPILLS_FILL = 3, PAGES_VANISH = 4, BLOCK_IS_BAD = 5, READS_FAIL = 6 };
 enum { STEP_MS = 100, SPILL_BYTES_MAX = 1 << 20 };
 
 static const volatile struct { uint32_t flush_delay_ms, failure; } *disk;
 // It is a link if the member has a `log_dir`.
 static char log_dir[PATH_MAX];
 static char spill_dir[PATH_MAX];
+static char own_dir[PATH_MAX];
 
 // As in Linux, a write that never reached the device is reported by the next flush, and only once.
 static _Thread_local bool has_lost_a_write;
@@ -37,6 +38,7 @@ __attribute__((constructor)) static void attach(void) {
     int dir_length = strrchr(self.dli_fname, '/') - self.dli_fname;
     snprintf(log_dir, sizeof log_dir, "%.*s/data/log", dir_length, self.dli_fname);
     snprintf(spill_dir, sizeof spill_dir, "%.*s/data/pg/base/pgsql_tmp", dir_length, self.dli_fname);
+    snprintf(own_dir, sizeof own_dir, "%.*s", dir_length, self.dli_fname);
     snprintf(path, sizeof path, "%.*s/disk", dir_length, self.dli_fname);
     int file = open(path, O_RDONLY);
     disk = mmap(NULL, sizeof *disk, PROT_READ, MAP_SHARED, file, 0);
@@ -76,7 +78,39 @@ static int fail(void) {
     return -1;
 }
 
+// Names what stands for the error that Linux keeps with a file, for whichever process asks first.
+static bool name_error(int file, char path[static PATH_MAX + 64]) {
+    struct stat found;
+    if (disk->failure != PAGES_VANISH || fstat(file, &found)) return false;
+    snprintf(path, PATH_MAX + 64, "%s/data/run/error-%ju", own_dir, (uintmax_t)found.st_ino);
+    return true;
+}
+
+static bool take_error(int file) {
+    char path[PATH_MAX + 64];
+    return name_error(file, path) && !unlink(path);
+}
+
+// PostgreSQL writes its pages by this name, and its WAL too.
+ssize_t pwrite(int file, const void *bytes, size_t count, off_t offset) {
+    static const char text[] = "never stored";
+    enum { PAGE_BYTES = 8192, SIZE_AND_VERSION_AT = 18, LAYOUT_VERSION = 4 };
+    char path[PATH_MAX + 64];
+    if (count == PAGE_BYTES && ((const uint16_t *)bytes)[SIZE_AND_VERSION_AT / 2] == (PAGE_BYTES | LAYOUT_VERSION)
+        && name_error(file, path) && memmem(bytes, count, text, sizeof text - 1)) {
+        close(open(path, O_CREAT | O_WRONLY, 0666));
+        return count;
+    }
+    return syscall(SYS_pwrite64, file, bytes, count, offset);
+}
+
+int sync_file_range(int file, off64_t offset, off64_t count, unsigned flags) {
+    if (flags & (SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WAIT_AFTER) && take_error(file)) return fail();
+    return syscall(SYS_sync_file_range, file, offset, count, flags);
+}
+
 static int flush(long call, int file) {
+    if (take_error(file)) return fail();
     if (has_lost_a_write || suffers(FLUSHES_FAIL, file)) {
         has_lost_a_write = false;
         return fail();
@@ -107,4 +141,13 @@ ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
         return count;
     }
     return syscall(SYS_pwrite64, file, bytes, count, offset);
+}
+
+ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
+    enum { BLOCK_BYTES = 4096 };
+    struct stat found;
+    bool is_bad = offset < 2 * BLOCK_BYTES && offset + count > BLOCK_BYTES && suffers(BLOCK_IS_BAD, file)
+        && !fstat(file, &found) && found.st_mode & S_ISVTX;
+    if (is_bad || suffers(READS_FAIL, file)) return fail();
+    return syscall(SYS_pread64, file, bytes, count, offset);
 }

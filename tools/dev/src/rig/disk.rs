@@ -17,7 +17,7 @@ pub struct Disk {
     /// Added to every flush by the member or its PostgreSQL
     #[arg(long, default_value_t = 0)]
     pub flush_delay_ms: u32,
-    /// What ends in an error, on the group's log
+    /// What ends in an error, on the group's log unless it says otherwise
     #[arg(long = "fail")]
     pub failure: Option<DiskFailure>,
 }
@@ -36,6 +36,12 @@ pub enum DiskFailure {
     Writes = 2,
     /// The disk is full while the temporary files of queries take over a megabyte
     Spills = 3,
+    /// A table's page that holds the text "never stored" is lost, which only the file's next flush reveals
+    Pages = 4,
+    /// The second block of a file with the sticky bit cannot be read
+    Block = 5,
+    /// Nothing can be read
+    Reads = 6,
 }
 
 impl DevGroup {

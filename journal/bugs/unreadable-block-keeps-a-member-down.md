@@ -1,0 +1,21 @@
+# One unreadable block of the log kept a member down
+
+**State:** mended
+
+**Scripts:** `unreadable-block-keeps-a-member-down.py` (K333).
+
+**Found by** an independent test of storage.
+
+**How it showed.** After a thin volume had refused writes, the kernel could not read those blocks. The member stayed `stopped`, also after a restart.
+
+**Cause.** The log repaired only what it could read.
+
+**Fix.** A block that fails twice, on a volume that stores and returns another block in between, is read as zeros (`logstore/src/bad_blocks.rs`). The checksums and the receipt then tell a write that never succeeded from lost data.
+
+**Test.** `faults::failing_disks::a_member_fetches_the_part_of_its_log_that_lies_in_a_bad_block`. `a_log_that_cannot_be_read_at_all_for_a_while_is_not_given_up` guards the other side.
+
+**Cost.** A flush for each bad block that is read.
+
+**Rejected.** To set the segment aside at any read error would give up commits if all members' volumes failed for a moment.
+
+**Not mended.** A block of PostgreSQL's WAL or tables that cannot be read after a crash still keeps the member down, until it is wiped.
