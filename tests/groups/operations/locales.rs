@@ -66,6 +66,37 @@ fn a_new_group_sorts_by_the_locale_that_it_was_given() {
     assert_eq!(second.session(&password).value(IN_ORDER), "adam Ärne Bea Zoe");
 }
 
+/// Danish misplaces one segment in 256, whose name ends in "AA". This language has all digits the wrong way round.
+#[test]
+fn a_copy_has_every_segment_of_wal_however_the_database_sorts_their_names() {
+    let ((mut first, locales), mut second) = (machine(), Machine::bare());
+    second.locales = first.locales.clone();
+    let source = locales.path().join("source");
+    let english = std::fs::read_to_string("/usr/share/i18n/locales/en_US").unwrap();
+    let order = String::from_iter((0..10).rev().map(|it| format!("<S003{it}>\n")));
+    let order = format!("reorder-after <AFTER-Z>\n{order}reorder-end\nEND LC_COLLATE");
+    std::fs::write(&source, english.replace("END LC_COLLATE", &order)).unwrap();
+    install(&locales, source.to_str().unwrap());
+    let password = found_with(&mut first, &["--locale", LOCALE]);
+    let seller = first.session(&password);
+    assert_eq!(seller.value("SELECT '2' < '1'"), "t");
+    seller.run("CREATE TABLE scan (page text); ALTER TABLE scan ALTER page SET STORAGE EXTERNAL");
+
+    second.join(&first, &["add", "2"]);
+    second.edit("\n[replication]", "\n[replication]\ntransfer_rate = '4MB'");
+    second.start();
+    let status = || second.admin().status().ok();
+    wait_until("it copies", || {
+        status().and_then(|it| it.transfer).is_some_and(|it| it.bytes_done > 0)
+    });
+    (0..40).for_each(|_| _ = seller.run("INSERT INTO scan VALUES (repeat('x', 900000))"));
+    let copies = || second.log().matches("receiving the database").count();
+    wait_until("it is online, or copies again", || {
+        copies() > 1 || status().is_some_and(|it| it.state == State::Online)
+    });
+    assert_eq!(copies(), 1);
+}
+
 #[test]
 fn a_member_serves_only_while_its_machine_sorts_as_the_database_was_sorted() {
     let [(mut first, english), (mut second, varying)] = [(); 2].map(|()| machine());

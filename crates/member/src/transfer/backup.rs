@@ -109,7 +109,9 @@ impl Backup {
     }
 
     async fn wal_files(&self, condition: &str, last: &str) -> Result<Vec<(String, u64)>> {
-        let sql = format!("SELECT name, size FROM pg_ls_waldir() WHERE {condition} ORDER BY name");
+        // Danish sorts "AA" after "Z", and a numeric collation "10" after "9A".
+        let files = r#"SELECT name COLLATE "C" AS name, size FROM pg_ls_waldir()"#;
+        let sql = format!("SELECT name, size FROM ({files}) _ WHERE {condition} ORDER BY name");
         let rows = self.client.query(&sql, &[&self.next_segment, &last]).await;
         let rows = rows.map_err(failed("list the WAL"))?;
         Ok(rows.iter().map(|row| (row.get(0), row.get::<_, i64>(1).cast_unsigned())).collect())
