@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use interlock_tests::{Group, Session, State, eventually, wait_until};
+use interlock_tests::{Group, Raw, Session, State, eventually, wait_until};
 
 use super::state_transfer::{CRAWL, FULL_SPEED, set, transfer_under_way};
 
@@ -81,6 +81,23 @@ fn a_donor_lets_its_transactions_commit_and_then_stands_still_until_it_is_needed
     group.wait_online(&[donor]);
     group.restart(others[1]);
     finish_the_transfer(&group, 5);
+}
+
+#[test]
+fn a_donor_stays_in_service_for_a_consumer_with_a_temporary_slot() {
+    let group = Group::start(5);
+    let mut consumers = [1, 2, 3, 4].map(|id| {
+        let mut consumer =
+            Raw::try_connect(&group.superuser_url(id), &[("replication", "database")]).unwrap();
+        consumer.query(&format!(
+            "CREATE_REPLICATION_SLOT audit{id} TEMPORARY LOGICAL test_decoding NOEXPORT_SNAPSHOT"
+        ));
+        consumer
+    });
+    let (donor, _) = begin_a_transfer(&group, 5, "holds an advisory lock or other state");
+    assert!(!group.log(donor).contains(DRAINING));
+    consumers[donor as usize - 1].query(&format!("DROP_REPLICATION_SLOT audit{donor}"));
+    wait_until("it steps aside", || group.log(donor).contains(DRAINING));
 }
 
 #[test]

@@ -35,6 +35,11 @@ impl Gateway {
         self.draining(false)
     }
 
+    /// Whether any session would outlast a passing drain.
+    pub fn has_pinned_sessions(&self) -> bool {
+        self.stats().pool.pinned > 0 || self.shared.pinned_consumers.load(Relaxed) > 0
+    }
+
     fn draining(&self, is_final: bool) -> Draining {
         self.shared.final_drains.fetch_add(is_final.into(), SeqCst);
         let mut drains = self.shared.drains.lock();

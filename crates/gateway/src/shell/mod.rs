@@ -115,6 +115,8 @@ struct Shared {
     budget: budget::Budget,
     clients: AtomicUsize,
     replication_connections: AtomicUsize,
+    /// Those of them that would lose something if they were closed.
+    pinned_consumers: AtomicUsize,
     census: census::Census,
     challenges: login::Challenges,
     directory: directory::Directory,
@@ -185,6 +187,7 @@ impl Gateway {
             doubted: Mutex::default(),
             clients: AtomicUsize::new(0),
             replication_connections: AtomicUsize::new(0),
+            pinned_consumers: AtomicUsize::new(0),
             census: census::Census::default(),
             challenges: login::Challenges::default(),
             directory: directory::Directory::default(),

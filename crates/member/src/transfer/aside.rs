@@ -99,7 +99,7 @@ async fn await_objection(member: &Member, replicator: &Replicator) -> String {
 
 /// Why this member must apply commits, if it must.
 async fn objection(member: &Member, replicator: &Replicator) -> Option<String> {
-    if !replicator.has_stepped_aside() && member.gateway.stats().pool.pinned > 0 {
+    if !replicator.has_stepped_aside() && member.gateway.has_pinned_sessions() {
         return Some("a client's session holds an advisory lock or other state here".into());
     }
     match replicator.has_room_for_backlog() {

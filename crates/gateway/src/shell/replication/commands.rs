@@ -26,7 +26,8 @@ impl Session<'_> {
             }
             Command::AlterSlot { name } => self.control.ask(Request::Find { name }).await,
             Command::DropSlot { name, waits } => {
-                self.control.ask(Request::Drop { name, waits }).await
+                let dropped = self.control.ask(Request::Drop { name: name.clone(), waits }).await;
+                dropped.map(|()| _ = self.temporary_slots.remove(&name))
             }
             Command::Start { name, from, options } => self.stream(name, from, options).await,
         };
@@ -73,6 +74,7 @@ impl Session<'_> {
             pid: self.pid,
         };
         let earliest = self.control.ask(create).await?;
+        self.temporary_slots.extend(is_temporary.then(|| name.into()));
         let mut exported = None;
         if snapshot_use == SnapshotUse::Export {
             self.is_exporting = true;

@@ -9,7 +9,9 @@ mod control;
 mod sql;
 mod streaming;
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use interlock_feed::command::Command;
@@ -73,6 +75,30 @@ struct Session<'a> {
     is_exporting: bool,
     /// The furthest that the client has confirmed of the slot that it is reading.
     confirmed: Position,
+    temporary_slots: BTreeSet<String>,
+    pin: &'a Pin<'a>,
+}
+
+/// Set while a connection has a temporary slot, an exported snapshot or an open transaction.
+struct Pin<'a> {
+    is_set: AtomicBool,
+    count: &'a AtomicUsize,
+}
+
+impl Pin<'_> {
+    fn set(&self, is_set: bool) {
+        match (self.is_set.swap(is_set, SeqCst), is_set) {
+            (false, true) => _ = self.count.fetch_add(1, SeqCst),
+            (true, false) => _ = self.count.fetch_sub(1, SeqCst),
+            _ => {}
+        }
+    }
+}
+
+impl Drop for Pin<'_> {
+    fn drop(&mut self) {
+        self.set(false);
+    }
 }
 
 pub async fn serve(
@@ -88,11 +114,22 @@ pub async fn serve(
         let sql = SqlSession::open(&seat.home.shared, &permit.startup, role, &mut client).await?;
         let (sql_key, pid) = (sql.cancel_key, seat.cancel_key().pid.cast_signed());
         let (client, is_exporting, confirmed) = (&mut client, false, Position(0));
-        let mut session =
-            Session { attachment, control, client, sql, pid, is_exporting, confirmed };
+        let pin = &Pin { is_set: false.into(), count: &seat.home.shared.pinned_consumers };
+        let temporary_slots = BTreeSet::new();
+        let mut session = Session {
+            attachment,
+            control,
+            client,
+            sql,
+            pid,
+            is_exporting,
+            confirmed,
+            temporary_slots,
+            pin,
+        };
         let ended = tokio::select! {
             ended = session.run() => ended,
-            error = watch(seat, attachment, control, sql_key) => Err(Failure::Fatal(error)),
+            error = watch(seat, attachment, control, sql_key, pin) => Err(Failure::Fatal(error)),
         };
         let _ = timeout(CLOSE_TIME_MAX, session.stop_reading()).await;
         ended
@@ -109,11 +146,13 @@ async fn watch(
     attachment: &Attachment,
     control: &Control,
     sql_key: Option<CancelKey>,
+    pin: &Pin<'_>,
 ) -> Diagnostic {
     let mut online_at = now();
     let reason = loop {
         sleep(WATCH_PERIOD).await;
-        if attachment.ended.load(SeqCst) || seat.home.shared.drain() != Drain::No {
+        let is_spared = pin.is_set.load(SeqCst) && seat.home.shared.is_staying();
+        if attachment.ended.load(SeqCst) || seat.home.shared.drain() != Drain::No && !is_spared {
             break errors::drained(!attachment.ended.load(SeqCst) && seat.home.shared.is_staying());
         }
         if seat.mailbox.presence.is_terminated(&attachment.terminations, None) {
@@ -143,6 +182,7 @@ fn offline(standing: Standing) -> Diagnostic {
 impl Session<'_> {
     async fn run(&mut self) -> Result<()> {
         loop {
+            self.pin.set(self.sql.status != Status::Idle || !self.temporary_slots.is_empty());
             let status = if self.is_exporting { Status::Idle } else { self.sql.status };
             put_ready_for_query(&mut self.client.out, status);
             let message = self.client.next_message().await?;
