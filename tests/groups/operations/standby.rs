@@ -7,7 +7,7 @@ use crate::faults::voiding::command;
 const PAGE: &str = include_str!("../../../docs/standby-site.md");
 const SEATS: &str = "CREATE TABLE seat (id int PRIMARY KEY, buyer text);
                      INSERT INTO seat VALUES (1, 'ann'); CREATE SEQUENCE ticket";
-const WORD: [&str; 2] = ["--old-site-is-stopped", "--accept-loss"];
+pub const WORD: [&str; 2] = ["--old-site-is-stopped", "--accept-loss"];
 
 /// Voters from 1 up, and replicas after them.
 fn sites(voters: u64, replicas: u64) -> Group {
@@ -18,7 +18,7 @@ fn sites(voters: u64, replicas: u64) -> Group {
     group
 }
 
-fn take_over(group: &Group, on: u64, members: &str) -> Output {
+pub fn take_over(group: &Group, on: u64, members: &str) -> Output {
     command(group, on, &[&["site", "take-over", members], &WORD[..]].concat())
 }
 
@@ -184,6 +184,16 @@ fn a_site_that_takes_over_repeats_no_value_of_a_sequence_and_refuses_the_old_con
     new.run("SELECT pg_create_logical_replication_slot('audit', 'test_decoding')");
     new.run("INSERT INTO seat VALUES (2, 'bob')");
     assert!(new.run(read).iter().any(|it| it.contains("bob")));
+}
+
+#[test]
+fn a_member_that_loses_its_vote_draws_none_of_the_values_that_it_had_cached() {
+    let group = sites(2, 0);
+    group.session(1).run("ALTER SEQUENCE ticket CACHE 100");
+    group.session(1).run("SELECT nextval('ticket')");
+    switch(&group, 2, &["site", "switch", "2"]);
+    wait_until("it is a replica", || group.admin(1).get("/ready/replica").is_ok());
+    group.session(1).fails("SELECT nextval('ticket')", "25006");
 }
 
 #[test]

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use interlock_changes::sequence::Values;
-use interlock_link::Ask;
+use interlock_link::{Answer, Ask};
 use pgrx::pg_sys::{self, Oid};
 use pgrx::{PGRXSharedMemory, PgLwLock, PgRelation, PgSharedMemoryInitialization};
 
@@ -74,6 +74,10 @@ pub(super) fn draw(sequence: &PgRelation, size: u64) -> Result<i64, Reserved> {
     // A `setval` that has been answered may have yet to end the range here.
     if SYNCHRONIZED_IN.get() != Some(batches::message()) {
         link::ask(&Ask::Synchronize);
+        // A member that has lost its vote may have values left, and is refused new ones.
+        if matches!(link::ask(&Ask::IsReplica), Answer::IsReplica(true)) {
+            return renew(sequence, size);
+        }
         SYNCHRONIZED_IN.set(Some(batches::message()));
     }
     if let Some(value) = pop(sequence) {
