@@ -25,7 +25,8 @@ pub use interlock_logstore::{Index, Term};
 pub use membership::{Change, LogBase, MEMBERS_MAX, Membership, RecoveryOrder};
 pub use message::{Body, Heartbeat, Lane, Message, TermAnswer, WireEntry};
 pub use node::{
-    InstallError, Node, Output, Room, Status, TERMS_SKIPPED_AFTER_LOSS, VouchError, Waiting,
+    InstallError, Node, Output, Room, SKIPPED_VALUES_DEFAULT, Status, TERMS_SKIPPED_AFTER_LOSS,
+    VouchError, Waiting,
 };
 pub use proposal::{COMMAND_BYTES_MAX, Committed, MalformedEntry, Proposal, Stamper};
 pub use quorum::{Trust, is_quorum, rules_out_growth};

@@ -35,7 +35,7 @@ pub struct Membership {
     /// Members that follow the log, and are not made voters.
     #[serde(skip)]
     pub replicas: BTreeSet<MemberId>,
-    /// If the last forced recovery was a take-over, how many values each sequence skips for it.
+    /// How many values each sequence skips for the last forced recovery. Up to format 10, only a take-over has one.
     #[serde(skip)]
     pub skipped_values: Option<u64>,
 }

@@ -69,6 +69,24 @@ pub enum Need {
     Forked,
 }
 
+/// The database that a member has, and that its log goes on from. The better one is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Holding {
+    /// Its fault may lie elsewhere, and pass.
+    Failed,
+    Sound,
+}
+
+/// Whether a replica may give up its database. `own` is that, with how far its log goes, and `others` has
+/// the same for each other replica that is known to keep one.
+///
+/// Half of the others must keep one that is as good. So the last to go always leaves one behind, and a site
+/// of three keeps one even if a fourth replica stands elsewhere.
+pub fn replica_is_spared(own: (Holding, Index), others: &[Option<(Holding, Index)>]) -> bool {
+    2 * others.iter().filter(|&&other| other >= Some(own)).count() >= others.len()
+}
+
 /// What a member's database is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Activity {
@@ -259,6 +277,10 @@ pub struct Recipient {
     files: Files,
     fits_log: bool,
     has_failed: bool,
+    /// It has failed only in being too slow.
+    is_outrun: bool,
+    /// It may be given up at any moment, so no other member may count on it.
+    is_withdrawn: bool,
     /// It has tried its own database again for want of a donor.
     has_retried: bool,
     has_forked: bool,
@@ -287,6 +309,26 @@ impl Recipient {
     /// PostgreSQL or the replicator has failed in a way that blames the database.
     pub fn database_failed(&mut self) {
         self.has_failed = true;
+    }
+
+    /// The database is sound, but applies the log so slowly that another would be up to date sooner.
+    pub fn database_outrun(&mut self) {
+        (self.has_failed, self.is_outrun) = (true, true);
+    }
+
+    /// What other members may count on.
+    pub fn holding(&self) -> Option<Holding> {
+        match self.need(false) {
+            _ if self.is_withdrawn => None,
+            None => Some(Holding::Sound),
+            Some(Need::Failed) if self.is_outrun => Some(Holding::Sound),
+            Some(Need::Failed) => Some(Holding::Failed),
+            Some(_) => None,
+        }
+    }
+
+    pub fn set_withdrawn(&mut self, is_withdrawn: bool) {
+        self.is_withdrawn = is_withdrawn;
     }
 
     /// The database has turned out to hold commits that the log does not. It is not tried again.
@@ -346,8 +388,10 @@ impl Recipient {
             let offer_wait_max = OFFER_WAIT_MIN * (1 << doublings);
             return Step::Fetch { donor, offer_wait_max, takes_halted: settles };
         }
-        if may_retry && has_waited && self.all_fail(view) {
-            (self.has_failed, self.has_retried) = (false, true);
+        // A replica may have to take over from the voters.
+        let is_orphan = view.replicas.contains(&view.id) && view.leader.is_none();
+        if may_retry && has_waited && (self.all_fail(view) || is_orphan) {
+            (self.has_failed, self.is_outrun, self.has_retried) = (false, false, true);
             self.end_search();
             return Step::Use;
         }
@@ -373,7 +417,8 @@ impl Recipient {
         let helps = index >= view.base && (!view.needs_state || index > view.readable);
         let accepts = helps && self.need(view.needs_state).is_some();
         if accepts {
-            (self.files, self.has_failed, self.has_retried, self.has_forked) = Default::default();
+            (self.files, self.has_retried, self.has_forked) = Default::default();
+            (self.has_failed, self.is_outrun) = (false, false);
         }
         accepts
     }
@@ -584,6 +629,26 @@ mod tests {
             recipient.answered(Duration::ZERO, leader, Some(answer(leader, is_leader_giving)));
             let step = recipient.step(Duration::ZERO, &view(voter));
             assert!(matches!(step, Step::Fetch { donor: it, .. } if it == donor), "{step:?}");
+        }
+    }
+
+    #[test]
+    fn some_replica_can_always_go_first_and_a_best_database_always_stays() {
+        let kinds = [(Holding::Failed, 9), (Holding::Sound, 1), (Holding::Sound, 2)];
+        for count in 2..=5 {
+            for choice in 0..kinds.len().pow(count) {
+                let digit = |at| choice / kinds.len().pow(at) % kinds.len();
+                let mut site = Vec::from_iter((0..count).map(|at| Some(kinds[digit(at)])));
+                let best = site.iter().copied().max();
+                let may_go = |site: &[_], at: usize| {
+                    let others = [&site[..at], &site[at + 1..]].concat();
+                    Option::is_some_and(site[at], |own| replica_is_spared(own, &others))
+                };
+                while let Some(at) = (0..site.len()).find(|&at| may_go(&site, at)) {
+                    site[at] = None;
+                }
+                assert!(site.contains(&None) && site.iter().copied().max() == best, "{site:?}");
+            }
         }
     }
 

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::BoolishValueParser;
 use clap::{Args, Subcommand};
 use interlock_member::setup::{self, Founding, Installation, Invitation, Login, Origin, Recovery};
-use interlock_member::{Owner, secret};
+use interlock_member::{Owner, SKIPPED_VALUES_DEFAULT, secret};
 use interlock_writeset::MemberId;
 
 use crate::certificate::Signing;
@@ -378,6 +378,9 @@ pub struct Recover {
     /// Go ahead, though acknowledged commits may be lost
     #[arg(long)]
     accept_loss: bool,
+    /// Move each sequence on by so many values, which the lost members may have handed out
+    #[arg(long, value_name = "COUNT", default_value_t = SKIPPED_VALUES_DEFAULT)]
+    skip_values: u64,
     #[command(flatten)]
     file: ConfigFile,
 }
@@ -393,12 +396,14 @@ impl Recover {
         );
         println!("Acknowledged {loss}.");
         let survivors: Vec<_> = self.survivors.into_iter().map(MemberId).collect();
-        let Recovery { last, expelled } = setup::recover(&self.file.load_as_owner()?, &survivors)?;
+        let (config, count) = (self.file.load_as_owner()?, self.skip_values);
+        let Recovery { last, expelled } = setup::recover(&config, &survivors, count)?;
         let expelled: Vec<_> = expelled.iter().map(MemberId::to_string).collect();
         println!("Expelled from the group: {}. Never start those again.", expelled.join(", "));
         println!("This member's log ends at entry {last}. Whatever was committed past the end");
         println!("of the survivors' longest log is lost. Now start every survivor.");
         println!("If another of them runs with an order that names more, those survive too.");
+        println!("Sequences will skip up to {count} values. Consumers of the feed must copy anew.");
         println!("The group keeps its size: add members, or run `interlock member size N`.");
         Ok(())
     }

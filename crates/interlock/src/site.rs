@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use interlock_member::archive::Timestamp;
-use interlock_member::{Branch, SwitchStep, TakenOver};
+use interlock_member::{Branch, SKIPPED_VALUES_DEFAULT, SwitchStep, TakenOver};
 use interlock_writeset::MemberId;
 
 use crate::ConfigFile;
@@ -25,7 +25,7 @@ pub enum SiteCommand {
         #[arg(long)]
         accept_loss: bool,
         /// Move each sequence on by so many values, which the old site may have handed out
-        #[arg(long, value_name = "COUNT", default_value_t = 1_000_000)]
+        #[arg(long, value_name = "COUNT", default_value_t = SKIPPED_VALUES_DEFAULT)]
         skip_values: u64,
     },
 }

@@ -47,6 +47,7 @@ pub use group::switch::{SwitchStep, switch};
 pub use group::take_over::TakenOver;
 pub use group::upgrade::FormatRaise;
 pub use http::admin;
+pub use interlock_peer::SKIPPED_VALUES_DEFAULT;
 pub use interlock_replicator::{Branch, StuckCommit};
 pub use lifecycle::process::run;
 pub use postgres::{Installation, MAJORS};

@@ -284,6 +284,9 @@ impl Member {
             .chain(parts.slots.warnings())
             .collect();
         let (state, reason) = self.state_of(&parts);
+        // In this order, since a log starts anew only after its database is given up.
+        let log = parts.peer.as_ref().map(Peer::log_figures).unwrap_or_default();
+        let holding = self.recipient.lock().holding();
         Status {
             id: self.config.id,
             group: self.config.group.clone(),
@@ -310,13 +313,14 @@ impl Member {
             lag: replication.as_ref().map_or(0, |stats| stats.lag),
             transfer: parts.transfer,
             donating_to: self.donations.recipient(),
+            holding,
             failures: parts.failures,
             disk_free_bytes: self.dir.free_bytes(),
             capacity: parts.capacity,
             archive,
             slots: parts.slots,
             certificates_expire: expiries,
-            log: parts.peer.as_ref().map(Peer::log_figures).unwrap_or_default(),
+            log,
             replication,
             gateway: self.gateway.stats(),
         }

@@ -93,7 +93,11 @@ impl Peer {
             node.hear_of_expulsion(recoveries);
         }
         let age = offline::age_of_order(&config.log_dir);
-        order.iter().for_each(|order| node.recover(order.clone(), age));
+        let order = order.map(|(order, skipped_values)| {
+            node.set_skipped_values(skipped_values);
+            node.recover(order.clone(), age);
+            order
+        });
 
         let runtime = runtime::Builder::new_current_thread()
             .enable_all()

@@ -34,8 +34,8 @@ pub use credentials::{Authority, Credentials, Facts};
 pub use error::PeerError;
 pub use handle::Peer;
 pub use interlock_consensus::{
-    COMMAND_BYTES_MAX, Committed, Index, LogBase, Proposal, Repeats, Stamper,
-    TERMS_SKIPPED_AFTER_LOSS, Term, Timing, transfer,
+    COMMAND_BYTES_MAX, Committed, Index, LogBase, Proposal, Repeats, SKIPPED_VALUES_DEFAULT,
+    Stamper, TERMS_SKIPPED_AFTER_LOSS, Term, Timing, transfer,
 };
 pub use net::tls::Tls;
 pub use net::{Stream, Unsent, caller_in};

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
-use interlock_consensus::{Change, Committed, MEMBERS_MAX, Membership, RecoveryOrder};
+use interlock_consensus::{
+    Change, Committed, MEMBERS_MAX, Membership, RecoveryOrder, SKIPPED_VALUES_DEFAULT,
+};
 use interlock_logstore::{Directory, Disk, Limits, Log, LogError};
 use interlock_writeset::{MemberId, codec};
 
@@ -82,7 +84,11 @@ pub struct Recovery {
 
 /// Declares all members but `survivors` gone for good. It is enough to do this to one survivor:
 /// once it is started and all the survivors are up, they go on from the longest log among them.
-pub fn force_recover(log_dir: &Path, survivors: &[MemberId]) -> Result<Recovery, PeerError> {
+pub fn force_recover(
+    log_dir: &Path,
+    survivors: &[MemberId],
+    skipped_values: u64,
+) -> Result<Recovery, PeerError> {
     let disk = Directory::lock(log_dir).map_err(LogError::Io)?;
     let outline = Log::inspect(&disk)?;
     let membership = Membership::committed_in(&outline);
@@ -94,8 +100,11 @@ pub fn force_recover(log_dir: &Path, survivors: &[MemberId]) -> Result<Recovery,
     if survivors.is_empty() || membership.voters.is_subset(&survivors) {
         return invalid("the survivors must be some of the members, but not all voters".into());
     }
-    let order = RecoveryOrder::new(survivors.clone(), &membership);
-    write_file(&disk, SURVIVORS, &codec::encode(&order)).map_err(LogError::Io)?;
+    let mut order = codec::encode(&RecoveryOrder::new(survivors.clone(), &membership));
+    if skipped_values != SKIPPED_VALUES_DEFAULT {
+        codec::encode_into(&skipped_values, &mut order);
+    }
+    write_file(&disk, SURVIVORS, &order).map_err(LogError::Io)?;
     stamp_of(log_dir).and_then(|it| write_file(&disk, STAMP, &it)).map_err(LogError::Io)?;
     let expelled = membership.addresses.into_keys().filter(|id| !survivors.contains(id)).collect();
     Ok(Recovery { last: outline.last(), expelled })
@@ -179,11 +188,11 @@ pub(crate) fn age_of_order(log_dir: &Path) -> Duration {
     given.ok().and_then(|it| it.elapsed().ok()).unwrap_or(ORDER_AGE_MAX)
 }
 
-/// The order for a forced recovery, which is dropped if there is a `doubt` of it.
+/// The order for a forced recovery, and how many values it skips. It is dropped if there is a `doubt` of it.
 pub(crate) fn read_order(
     disk: &dyn Disk,
     doubt: Option<&str>,
-) -> io::Result<Option<RecoveryOrder>> {
+) -> io::Result<Option<(RecoveryOrder, u64)>> {
     let Some(bytes) = read_file(disk, SURVIVORS)? else { return Ok(None) };
     if let Some(doubt) = doubt {
         tracing::warn!(
@@ -192,7 +201,10 @@ pub(crate) fn read_order(
         );
         return remove_order(disk).map(|()| None);
     }
-    codec::decode(&bytes).map(Some).map_err(io::Error::other)
+    let (order, rest) = codec::decode_prefix(&bytes).map_err(io::Error::other)?;
+    let skipped_values =
+        if rest.is_empty() { Ok(SKIPPED_VALUES_DEFAULT) } else { codec::decode(rest) };
+    Ok(Some((order, skipped_values.map_err(io::Error::other)?)))
 }
 
 pub(crate) fn note_expulsion(disk: &dyn Disk, recoveries: u64) -> io::Result<()> {

@@ -47,6 +47,9 @@ pub struct PeerStatus {
     pub size: usize,
     /// It is short of that, and so would not resume by itself after a power cut.
     pub is_forming: bool,
+    /// How many values each sequence has skipped at the last forced recovery.
+    #[serde(default)]
+    pub skipped_values: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +110,7 @@ impl PeerStatus {
                 Some(Waiting::Everyone { .. } | Waiting::Data { .. })
             ),
             failure: None,
+            skipped_values: members.skipped_values,
             voters: members.voters.iter().copied().collect(),
             learners: members.learners().collect(),
             replicas: members.replicas.iter().copied().collect(),

@@ -199,6 +199,25 @@ fn a_copy_that_an_operator_has_accepted_stays_so_across_a_power_cut() {
     wait_until("it has forgotten that word", || !is_accepted(&group, 2));
 }
 
+#[test]
+fn an_accepted_copy_stays_so_when_the_last_member_with_a_witness_reboots() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE booking AS SELECT 1 id");
+    group.assert_identical();
+    group.kill(3);
+    [1, 2].into_iter().for_each(|id| group.cut_power(id));
+    group.members().into_iter().for_each(|id| move_disk_after_a_crash(&group, id));
+    [1, 3].into_iter().for_each(|id| group.restart(id));
+    wait_for_reason(&group, 1, "member 3 has no working database");
+    wait_for_reason(&group, 3, "member 1 has no working database");
+    group.cut_power(3);
+    group.operate(1, &["accept-copy"]).succeeds();
+
+    [2, 3].into_iter().for_each(|id| group.restart(id));
+    group.assert_identical();
+    assert_eq!(group.synchronized(3).value("TABLE booking"), "1");
+}
+
 fn is_accepted(group: &Group, id: u64) -> bool {
     group.data_dir(id).join("log/incomplete").metadata().is_ok_and(|it| it.len() > 0)
 }

@@ -15,6 +15,7 @@ pub mod import;
 mod import_settings;
 mod incomplete_copies;
 mod locales;
+mod lost_sites;
 mod needless_losses;
 mod operator;
 mod replicas;

@@ -7,6 +7,7 @@ use interlock_writeset::MemberId;
 use raft::StateRole;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 
+use super::election::MINORITY_MAX;
 use super::forks::Vouched;
 use super::{Node, Waiting};
 use crate::store::Store;
@@ -107,13 +108,15 @@ impl Node {
 
     /// Why nobody has been elected since a `vouch`.
     pub fn vouch_obstacle(&self) -> VouchError {
-        self.voter_ahead_of(self.last_entry()).map_or(VouchError::TooFew, VouchError::LongerLog)
+        self.voter_ahead_of(self.lasting_end()).map_or(VouchError::TooFew, VouchError::LongerLog)
     }
 
     /// An operator says that the copy here is the best that any member will have. So it does not date from
     /// before others joined. This member stays a suspect, and an election still takes everyone.
     pub fn accept_copy(&mut self) {
-        if self.may_have_been_joined() && self.membership.voters.len() > 1 && !self.is_replica() {
+        // Whatever the others' disks show now, a reboot may yet leave them as incomplete as this one.
+        let is_small = (2..=MINORITY_MAX).contains(&self.membership.voters.len());
+        if !self.trusted && self.is_incomplete && is_small && !self.is_replica() {
             (self.is_incomplete, self.counts_on_order) = (false, true);
         }
     }
@@ -274,7 +277,7 @@ impl Node {
             return false;
         }
         let next = self.override_by_orders(Membership::committed_in(self.outline()));
-        self.disk.commit_matters |= self.membership_index != 0;
+        self.disk.commit_matters |= self.membership_index != 0 || index > self.disk.flushed_commit;
         self.membership_index = index;
 
         let leaving: Vec<MemberId> = (self.membership.addresses.keys().copied())

@@ -24,6 +24,8 @@ pub struct PendingWrite {
     /// When the others committed it without this member.
     pub overtaken_at: Option<Duration>,
     changes_vote: bool,
+    /// The commit index that it stores, or 0.
+    commit: Index,
     held: Vec<(MemberId, Message)>,
 }
 
@@ -34,6 +36,7 @@ pub struct Durability {
     term_and_vote: TermAndVote,
     /// Set when the commit index must be written even if nothing else has to be.
     pub commit_matters: bool,
+    pub flushed_commit: Index,
     published: Index,
     fetching: bool,
 }
@@ -45,6 +48,7 @@ impl Durability {
             pending_bytes: 0,
             term_and_vote: outline.term_and_vote,
             commit_matters: false,
+            flushed_commit: outline.commit,
             published: outline.commit,
             fetching: false,
         }
@@ -70,6 +74,7 @@ impl Node {
         for _ in 0..count {
             let write = self.disk.pending.pop_front().expect("only what was asked for is flushed");
             self.disk.pending_bytes -= write.bytes;
+            self.disk.flushed_commit = self.disk.flushed_commit.max(write.commit);
             self.output.messages.extend(write.held);
             if let Some(term) = self.outline().term(write.last) {
                 self.raft.on_persist_entries(write.last, term);
@@ -92,9 +97,13 @@ impl Node {
         self.raft.mut_store().outline.trim(base);
     }
 
-    /// Entries up to here are committed, and flushed on this member.
+    /// Entries up to here are committed, and flushed on this member. A membership counts only once its commit is
+    /// flushed too, since a recovery that passes for uncommitted after a crash may be replaced.
     pub fn readable(&self) -> Index {
-        self.commit().min(self.raft.raft_log.persisted)
+        let Durability { flushed_commit, published, .. } = self.disk;
+        let is_unflushed = self.membership_index > flushed_commit;
+        let commit = if is_unflushed { flushed_commit.max(published) } else { self.commit() };
+        commit.min(self.raft.raft_log.persisted)
     }
 
     /// Says whether the disk holds what the entries before the log came to. A member that does
@@ -166,7 +175,9 @@ impl Node {
     pub(super) fn start_write(&mut self, write: Write, bytes: usize) {
         let (term_and_vote, last) = (self.term_and_vote(), self.last_index());
         let changes_vote = term_and_vote != self.disk.term_and_vote;
-        let pending = PendingWrite { last, bytes, overtaken_at: None, changes_vote, held: vec![] };
+        let commit = if matches!(write, Write::Trusted) { 0 } else { self.commit() };
+        let pending =
+            PendingWrite { last, bytes, overtaken_at: None, changes_vote, commit, held: vec![] };
         self.disk.pending.push_back(pending);
         self.disk.pending_bytes += bytes;
         (self.disk.term_and_vote, self.disk.commit_matters) = (term_and_vote, false);

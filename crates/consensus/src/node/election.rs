@@ -116,7 +116,7 @@ impl Node {
 
     /// A log that lacks a commit could win only among the voters of a membership that is long gone.
     fn may_stand(&self) -> bool {
-        let is_behind = self.last_index() < self.election.rival_commit.max(self.commit_index());
+        let is_behind = self.lasting_end().0 < self.election.rival_commit.max(self.commit_index());
         // A sole voter wins without a count.
         let may_win = self.membership.voters.len() > 1 || self.may_act([self.trust()]);
         self.membership.voters.contains(&self.id)
@@ -256,7 +256,7 @@ impl Node {
         let ceiling = if self.recovery.is_some() { Trust::Suspect } else { Trust::Trusted };
         if !is_quorum(voters.len(), present.clone().map(|trust| trust.min(ceiling)))
             || !self.may_act(present.clone())
-            || self.voter_ahead_of(self.last_entry()).is_some()
+            || self.voter_ahead_of(self.lasting_end()).is_some()
         {
             return;
         }
@@ -265,7 +265,7 @@ impl Node {
         // A commit is lost if a majority held it, and each of them has lost data.
         let sound = present.filter(|&trust| trust >= Trust::Suspect).count();
         let may_lack_commits = self.counts_on_order || 2 * sound < voters.len();
-        if may_lack_commits && self.skip_terms_unless_past(term, self.last_entry().1) {
+        if may_lack_commits && self.skip_terms_unless_past(term, self.lasting_end().1) {
             return;
         }
         if !pre_vote {

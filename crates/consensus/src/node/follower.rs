@@ -98,6 +98,11 @@ impl Node {
     }
 
     pub(super) fn tick_follower(&mut self) {
+        // That leader is gone, and this member's database may be the best that is left.
+        if self.leader().is_none() && self.now >= self.following.heard_at + self.timing.quorum_grace
+        {
+            self.following.stranded_since = None;
+        }
         // While this log is behind, a proposal may well be in the part that has yet to arrive.
         if self.leading.is_none()
             && self.last_index() >= self.following.leader_commit.1.max(self.progress.leader_last)

@@ -9,6 +9,7 @@ mod all_voter_check;
 mod batching;
 mod durability;
 mod election;
+mod first_entry;
 mod follower;
 mod forks;
 mod forming;
@@ -31,6 +32,7 @@ pub use forks::TERMS_SKIPPED_AFTER_LOSS;
 use interlock_logstore::{Continuity, Entry, LogMetadata, Write};
 use interlock_writeset::MemberId;
 use raft::{Raft, StateRole, eraftpb};
+pub use recovery::SKIPPED_VALUES_DEFAULT;
 pub use room::Room;
 pub use status::{Status, Waiting};
 
@@ -298,7 +300,6 @@ impl Node {
             self.spend_orders();
         }
         self.watch_leader();
-        self.log_recovery();
         self.forward_proposals();
         self.ask_for_read();
         self.run_round();

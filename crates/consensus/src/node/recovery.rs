@@ -8,6 +8,9 @@ use interlock_writeset::MemberId;
 use super::Node;
 use crate::{Body, Index, MEMBERS_MAX, Membership, RecoveryOrder, Term};
 
+/// How many values each sequence skips at a forced recovery, unless its order says otherwise.
+pub const SKIPPED_VALUES_DEFAULT: u64 = 1_000_000;
+
 /// The orders that stand, by the member on which each was given, with that member's incarnation.
 pub type Orders = BTreeMap<MemberId, (u64, RecoveryOrder)>;
 
@@ -23,6 +26,14 @@ impl Node {
     pub fn recover(&mut self, order: RecoveryOrder, age: Duration) {
         self.own_order_age = (age, self.now);
         self.hear_order(self.id, self.incarnation, order);
+    }
+
+    /// Call before [`Self::recover`]. Only an order that lapses has room for another number than the default,
+    /// so this one is then told as such, for as long as this member runs.
+    pub fn set_skipped_values(&mut self, skipped_values: u64) {
+        if skipped_values != SKIPPED_VALUES_DEFAULT {
+            self.take_overs.insert(self.id, TakeOver { lapses_at: Duration::MAX, skipped_values });
+        }
     }
 
     /// Like [`Self::recover`], for an order that lapses unless it is given again within [`crate::Timing::order_life`].
@@ -120,6 +131,14 @@ impl Node {
 
     pub(super) fn tick_recovery(&mut self) {
         self.drop_lapsed_orders();
+        // The next leader logs the number that is wanted now.
+        if self.leading.is_some()
+            && self.recovery.is_some()
+            && (self.logged_memberships().next())
+                .is_some_and(|(_, logged)| logged.skipped_values != self.skipped_values())
+        {
+            self.stand_down();
+        }
         let Some((_, order)) = self.orders.get(&self.id).cloned() else { return };
         let age = self.own_order_age.0 + (self.now - self.own_order_age.1);
         let body = match self.take_overs.get(&self.id) {
@@ -159,16 +178,20 @@ impl Node {
         reduced
     }
 
-    /// Makes a forced recovery part of the log, as soon as a survivor leads. It replaces the membership
-    /// of any that was cut short.
-    pub(super) fn log_recovery(&mut self) {
-        let Some(order) = self.recovery.as_ref().filter(|_| self.leading.is_some()) else { return };
-        let base = self.logged_memberships().find(|(_, it)| !order.is_spent(it));
-        if let Some((_, base)) = base.filter(|_| self.lacks_recovery(Index::MAX)) {
-            let mut reduced = base.reduced_to(order);
-            reduced.skipped_values = self.take_overs.values().map(|it| it.skipped_values).max();
-            self.append(vec![reduced.entry()]);
-        }
+    /// The most that any order asks for.
+    fn skipped_values(&self) -> Option<u64> {
+        let of = |giver| self.take_overs.get(giver).map(|it| it.skipped_values);
+        self.orders.keys().map(|giver| of(giver).unwrap_or(SKIPPED_VALUES_DEFAULT)).max()
+    }
+
+    /// What the recovery that is under way makes of the log up to `end`.
+    pub(super) fn recovered_membership(&self, end: Index) -> Option<Membership> {
+        let order = self.recovery.as_ref()?;
+        let (_, base) =
+            self.logged_memberships().find(|it| it.0 <= end && !order.is_spent(&it.1))?;
+        let mut reduced = base.reduced_to(order);
+        reduced.skipped_values = self.skipped_values();
+        Some(reduced)
     }
 
     /// Whether this leader's log up to `index` lacks the recovery that elected it. It commits no such
@@ -179,7 +202,7 @@ impl Node {
     }
 
     /// The last comes first.
-    fn logged_memberships(&self) -> impl Iterator<Item = (Index, Membership)> {
+    pub(super) fn logged_memberships(&self) -> impl Iterator<Item = (Index, Membership)> {
         let outline = self.outline();
         std::iter::successors(outline.pin(Index::MAX), |pin| outline.pin(pin.0 - 1))
             .filter_map(|pin| Some((pin.0, Membership::decode(&pin.1)?)))
@@ -206,10 +229,10 @@ impl Node {
         last: (Index, Term),
         settled: Option<(Index, Term)>,
     ) -> (Index, Term) {
-        let Some(settled) = settled else { return last };
-        let own_settled = self.settled_end();
-        let own_last = self.last_entry();
-        let rank = |ends: [(Index, Term); 2]| ends.map(|(index, term)| (term, index));
-        if rank([settled, last]) >= rank([own_settled, own_last]) { own_last } else { (0, 0) }
+        let rank = |(index, term): (Index, Term)| (term, index);
+        let own_settled = settled.map(|_| self.settled_end());
+        let is_as_long =
+            (settled.map(rank), rank(last)) >= (own_settled.map(rank), rank(self.lasting_end()));
+        if is_as_long { self.last_entry() } else { (0, 0) }
     }
 }

@@ -96,7 +96,7 @@ impl Node {
                     term,
                     pre_vote,
                     is_transfer,
-                    last: (index, log_term),
+                    last: self.lasting_end(),
                     settled,
                     commit,
                 }

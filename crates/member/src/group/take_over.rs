@@ -1,7 +1,7 @@
 //! Makes running replicas the whole group, when its voters are lost. It is a forced recovery that needs no restart.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
 use interlock_replicator::Branch;
@@ -19,6 +19,9 @@ pub const WAIT_MAX: Duration = Duration::from_secs(300);
 
 /// For a member to make its own calls.
 const OBJECTION_WAIT_MAX: Duration = Duration::from_secs(60);
+
+/// For this member's PostgreSQL to start.
+const START_WAIT_MAX: Duration = Duration::from_secs(20);
 
 const POLL: Duration = Duration::from_millis(20);
 
@@ -69,8 +72,17 @@ pub async fn give_order(
                 "these include every voter, so nothing is lost; run `interlock site switch`";
             return Err(Error::Refused(refusal.into()));
         }
-        member.replicator()?;
         try_join_all(members.iter().map(|&id| require_consent(member, id, &members))).await?;
+        require_a_database_for_the_longest_log(member, &members).await?;
+        // One that was behind the lost leader's log is on its way back to its own database.
+        let began = Instant::now();
+        while member.replicator().is_err()
+            && member.recipient.lock().holding().is_some()
+            && began.elapsed() < START_WAIT_MAX
+        {
+            sleep(POLL).await;
+        }
+        member.replicator()?;
     }
     let size = members.len();
     if let Err(error) = member.peer()?.take_over(members, skipped_values).await {
@@ -87,7 +99,34 @@ pub async fn give_order(
     while !member.takes_writes() {
         sleep(POLL).await;
     }
+    let skipped = member.peer()?.status().borrow().skipped_values;
+    if let Some(skipped) = skipped.filter(|&it| it < skipped_values) {
+        return Err(Error::Failed(format!(
+            "these members are the group, and take writes, but by an earlier order: sequences have \
+             skipped only {skipped} values; if that is too few, move them on with `setval`"
+        )));
+    }
     Ok(TakenOver { is_repeated, branch: member.replicator()?.stats().tally.last_branch })
+}
+
+/// A member that has begun to copy the database has the log from there on, and would be elected for it.
+async fn require_a_database_for_the_longest_log(
+    member: &Member,
+    members: &BTreeSet<MemberId>,
+) -> Result<()> {
+    let statuses = member.group().await.into_iter().filter_map(|it| it.status);
+    let (holders, copiers): (Vec<_>, Vec<_>) =
+        statuses.filter(|it| members.contains(&it.id)).partition(|it| it.kept_database().is_some());
+    let Some(best) = holders.iter().max_by_key(|it| it.log.last) else { return Ok(()) };
+    let ahead = copiers.iter().filter(|it| it.log.base > best.log.last);
+    match Vec::from_iter(ahead.map(|it| format!("member {}", it.id))).join(" and ") {
+        ahead if ahead.is_empty() => Ok(()),
+        ahead => Err(Error::Refused(format!(
+            "the newest database is that of member {}, and it is too old for the log of {ahead}, \
+             whose copy was cut short; stop {ahead}, and name only the others",
+            best.id
+        ))),
+    }
 }
 
 async fn require_consent(

@@ -12,8 +12,9 @@ use crate::group::silence::{Sign, sign_of_life};
 use crate::lifecycle::wiring;
 use crate::storage::data_dir::{DataDir, LOG};
 
-/// Makes `survivors` the whole group in the log of this member, which must be stopped.
-pub fn recover(config: &Config, survivors: &[MemberId]) -> Result<Recovery> {
+/// Makes `survivors` the whole group in the log of this member, which must be stopped. Each sequence will skip
+/// so many values.
+pub fn recover(config: &Config, survivors: &[MemberId], skipped_values: u64) -> Result<Recovery> {
     if !survivors.contains(&config.id) {
         return Err(Error::Refused("this member must be among the survivors".into()));
     }
@@ -27,7 +28,8 @@ pub fn recover(config: &Config, survivors: &[MemberId]) -> Result<Recovery> {
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     runtime.doing("start a runtime")?.block_on(require_silence(survivors, config, &dir))?;
-    interlock_peer::force_recover(&dir.path(LOG), survivors).map_err(failed("recover"))
+    interlock_peer::force_recover(&dir.path(LOG), survivors, skipped_values)
+        .map_err(failed("recover"))
 }
 
 /// Fails unless every member but the `survivors` is silent or has no log.

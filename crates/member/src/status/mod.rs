@@ -5,6 +5,7 @@ pub mod can_stop;
 use std::collections::BTreeMap;
 use std::fmt;
 
+use interlock_peer::transfer::Holding;
 use interlock_writeset::{MemberId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +51,8 @@ pub struct Status {
     pub lag: u64,
     pub transfer: Option<Transfer>,
     pub donating_to: Option<MemberId>,
+    /// Absent if it has no database that goes with its log, or is about to give that up.
+    pub holding: Option<Holding>,
     /// How often something local has stopped it serving since its process started.
     pub failures: u64,
     pub disk_free_bytes: u64,
@@ -69,6 +72,11 @@ pub struct Status {
 impl Status {
     pub fn is_replica(&self) -> bool {
         self.replicas.contains(&self.id)
+    }
+
+    /// Release 0.2.0 does not tell its `holding`.
+    pub(crate) fn kept_database(&self) -> Option<Holding> {
+        self.holding.or(self.replication.is_some().then_some(Holding::Sound))
     }
 
     pub fn takes_writes(&self) -> bool {

@@ -20,9 +20,7 @@ const ASK_AGAIN: Duration = Duration::from_millis(500);
 pub async fn find(member: &Member, peer: &Peer) -> bool {
     let (readable, mut status) = (peer.log_figures().readable, peer.status());
     // An empty log is never continued. A leader that left before this member had caught up would do so again.
-    // The lead does not move for a replica.
-    if readable == 0 || member.is_replica() || readable < member.longer_log_sought_at.load(Relaxed)
-    {
+    if readable == 0 || readable < member.longer_log_sought_at.load(Relaxed) {
         return false;
     }
     let would_do = |it: &&Status| {

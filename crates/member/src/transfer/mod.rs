@@ -12,6 +12,7 @@ mod longer_log;
 mod pages;
 mod pieces;
 mod recipient;
+mod turn;
 
 use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;

@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::download::{Figures, download};
 use super::incoming::{Incoming, Progress};
+use super::turn::Turn;
 use super::{Offer, longer_log};
 use crate::config::Size;
 use crate::error::{Error, Result, failed};
@@ -118,7 +119,11 @@ pub async fn secure_database(
             continue;
         }
         let request = if takes_halted { Request::OfferEvenIfHalted } else { Request::Offer };
-        match fetch(member, peer, donor, request, offer_wait_max).await {
+        let fetch_in_turn = async {
+            let Some(_turn) = Turn::wait(member, peer, donor).await? else { return Ok(false) };
+            fetch(member, peer, donor, request, offer_wait_max).await
+        };
+        match fetch_in_turn.await {
             Ok(true) => {}
             Ok(false) if has_overflowed => sleep(OFFER_AGAIN_AFTER).await,
             Ok(false) => sleep(ASK_AGAIN).await,

@@ -161,7 +161,7 @@ async fn survivors_recover_by_one_command_and_turn_the_others_away() {
     let mut group = Group::start(5).await;
     group.commit(1, "kept").await;
     (1..=5).for_each(|id| group.stop(id));
-    let recovery = force_recover(&group.log_dir(2), &[MemberId(1), MemberId(2)]).unwrap();
+    let recovery = force_recover(&group.log_dir(2), &[MemberId(1), MemberId(2)], 7).unwrap();
     assert_eq!(recovery.expelled, [3, 4, 5].map(MemberId));
     let mut group = group.started(2).await;
     group.commit(2, "new").await;

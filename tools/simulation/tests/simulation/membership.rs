@@ -282,8 +282,7 @@ fn an_order_can_be_corrected_while_its_membership_is_logged_and_not_committed() 
         world.run_for(SECOND);
         start_with_order(&mut world, 1, &[1, 2]);
         world.start(2);
-        // It follows the leader's empty entry.
-        let membership = world.acknowledged() + 2;
+        let membership = world.acknowledged() + 1;
         let has_it = |world: &World| (1..=2).find(|&it| world.node(it).last_index() >= membership);
         assert!(world.run_until(20 * SECOND, |world| has_it(world).is_some()));
         let leader = has_it(&world).unwrap();
