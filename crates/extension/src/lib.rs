@@ -52,7 +52,7 @@ pub extern "C-unwind" fn _PG_init() {
     isolation::enforce();
     rewrites::install();
     data::high_water::install(session::libraries::redirect_in_server);
-    data::lost_pages::install(session::libraries::redirect_in_server);
+    data::reads::install(session::libraries::redirect_in_server);
     rows::duplicates::install();
     capture::serializable::validation::install();
     rows::locks::install();

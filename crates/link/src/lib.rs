@@ -78,12 +78,28 @@ pub const PULSE_VARIABLE: &str = "INTERLOCK_PULSE";
 /// written, the first word of that file is raised to the page's LSN. It stays 0 if that cannot be done.
 pub const HIGH_WATER_VARIABLE: &str = "INTERLOCK_HIGH_WATER";
 
+/// In PostgreSQL's environment: the descriptor of a file in memory. Its one byte is set by any process,
+/// the member's too, that hears from the kernel of a write which the disk has not stored.
+pub const LOST_WRITE_VARIABLE: &str = "INTERLOCK_LOST_WRITE";
+
+/// Whether a flush that fails with this `errno` tells of such a write, and was not merely refused.
+pub fn is_lost_write(errno: i32) -> bool {
+    // EPERM, EINTR, EBADF, EINVAL, ESPIPE, ENOSYS and ENOTSUP.
+    ![1, 4, 9, 22, 29, 38, 95].contains(&errno)
+}
+
+/// No file has a page at this offset, so `sync_file_range` waits for nothing there, and only fetches the file's error.
+pub const PAST_ANY_END: i64 = 1 << 62;
+
 /// In PostgreSQL's data directory: ranges of LSNs that its recovery has skipped, each a line of two
 /// numbers. A page with such an LSN was written from WAL that is lost. Copies of the database have it too.
 pub const GAPS_FILE: &str = "interlock_gaps";
 
 /// Made beside it by whoever finds such a page.
 pub const LOST_PAGE_FILE: &str = "interlock_lost_page";
+
+/// Made beside it by a process that hears from the kernel that a page of the database was not stored.
+pub const LOST_WRITE_FILE: &str = "interlock_lost_write";
 
 /// What [`GAPS_FILE`] says. A copy that was under way when it was removed has zeros, which say nothing.
 pub fn parse_gaps(text: &str) -> Vec<std::ops::RangeInclusive<u64>> {

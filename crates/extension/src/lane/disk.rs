@@ -8,6 +8,7 @@ use std::time::Duration;
 use pgrx::pg_sys;
 
 use super::attempt::{self, Stop};
+use crate::data::reads;
 use crate::pg::backend::{Local, now};
 use crate::session::libraries::redirect_in_server;
 
@@ -28,7 +29,7 @@ pub struct Page {
 
 pub fn install() {
     // SAFETY: ours takes the same arguments, and ends by calling the original.
-    if let Err(error) = unsafe { redirect_in_server(libc::pread as _, read as _) } {
+    if let Err(error) = unsafe { redirect_in_server(reads::read as _, read as _) } {
         pgrx::error!("could not intercept reads: {error}");
     }
 }
@@ -49,7 +50,10 @@ unsafe extern "C" fn read(file: c_int, bytes: *mut c_void, count: usize, at: lib
         let may_stop = MAY_STOP.get() && pg_sys::CritSectionCount == 0;
         if is_of_table {
             match read_cached(file, bytes, count, at) {
-                Some(copied) if copied == count as isize => return copied,
+                Some(copied) if copied == count as isize => {
+                    let place = libc::iovec { iov_base: bytes, iov_len: count };
+                    return reads::check(file, &[place], copied);
+                }
                 Some(_) => {}
                 None if may_stop => {
                     libc::posix_fadvise(file, at, count as _, libc::POSIX_FADV_WILLNEED);
@@ -62,7 +66,7 @@ unsafe extern "C" fn read(file: c_int, bytes: *mut c_void, count: usize, at: lib
                 None => attempt::count_tick(),
             }
         }
-        libc::pread(file, bytes, count, at)
+        reads::read(file, bytes, count, at)
     }
 }
 

@@ -25,6 +25,7 @@ use tokio::sync::watch;
 use super::census::Census;
 use super::emptied::Emptied;
 use super::extents;
+use super::lost_writes::LostWrites;
 use super::min_page_lsn::Auditor;
 use super::newest_page_seen::{NewestPages, number_of};
 use super::provenance::{birth, is_touched, mtime};
@@ -142,6 +143,7 @@ pub struct Keeper {
 struct Shared {
     root: PathBuf,
     tripwires: Mutex<Tripwires>,
+    lost_writes: LostWrites,
     put_back: watch::Sender<Option<PathBuf>>,
 }
 
@@ -156,6 +158,7 @@ impl Shared {
 
     /// A heartbeat would excuse a file that was written before it. It waits only briefly for an inventory.
     fn beat(&self) -> io::Result<()> {
+        self.lost_writes.check()?;
         let tripped = self.tripwires.try_lock_for(BEAT_EVERY).and_then(|mut it| it.check().ok()?);
         if self.report(tripped) { Ok(()) } else { beat(&self.root).map(drop) }
     }
@@ -189,6 +192,7 @@ impl Inspector {
         let (mut next, files) = Inventory::take_with_files(root)?;
         let listing = began.elapsed();
         if self.follows_pages {
+            self.shared.lost_writes.follow(&files);
             self.shared.report(self.shared.tripwires.lock().follow(&files).ok().flatten());
             self.shared
                 .report(self.newest_pages.look(&database, &next.mtimes, redo).ok().flatten());
@@ -220,7 +224,9 @@ impl Keeper {
         let tripwires = Tripwires::new(root.join(PG), emptied.clone());
         let tripwires = Mutex::new(tripwires.doing("make a pair of sockets")?);
         let (found, put_back) = watch::channel(None);
-        let shared = Arc::new(Shared { root: root.to_owned(), tripwires, put_back: found });
+        let lost_writes = LostWrites::new(root.join(PG)).doing("make a file in memory")?;
+        let shared =
+            Arc::new(Shared { root: root.to_owned(), tripwires, lost_writes, put_back: found });
         let has_recovered = Arc::new(AtomicBool::new(false));
         let mut inspector = Inspector {
             shared: shared.clone(),
@@ -245,6 +251,20 @@ impl Keeper {
             Ok(())
         })?;
         Ok(Self { stops: [beats, looks, audits], shared, put_back, has_recovered, emptied })
+    }
+
+    pub fn lost_writes(&self) -> &LostWrites {
+        &self.shared.lost_writes
+    }
+
+    /// Waits until the disk has failed to store something that PostgreSQL wrote.
+    pub fn write_lost(&self) -> impl Future<Output = ()> + use<> {
+        let shared = self.shared.clone();
+        async move {
+            while !shared.lost_writes.is_any_known() {
+                tokio::time::sleep(BEAT_EVERY).await;
+            }
+        }
     }
 
     /// Checks the tripwires without waiting for the next heartbeat.

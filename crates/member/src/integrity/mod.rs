@@ -11,13 +11,15 @@
 //! | | [`newest_page_seen`] | A page is older than when it was last read |
 //! | | [`census`] | Any page is older than it was, though the WAL has not named it |
 //! | | [`tripwires`], [`emptied`] | A file was emptied or replaced |
+//! | | [`lost_writes`] | The kernel could not write a page out |
 //!
-//! [`inventory`] owns the threads that run the last five.
+//! [`inventory`] owns the threads that run the last six.
 
 pub mod census;
 pub mod emptied;
 pub mod extents;
 pub mod inventory;
+pub mod lost_writes;
 pub mod min_page_lsn;
 pub mod newest_page_seen;
 pub mod provenance;

@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use interlock_link::LOST_WRITE_FILE;
 use interlock_peer::Peer;
 use interlock_peer::transfer::{Files, Need};
 use interlock_replicator::{Failure, Replicator};
@@ -22,7 +23,7 @@ use crate::member::Member;
 use crate::postgres::orphans::OldFiles;
 use crate::postgres::{Cause, Hangs, Server, gaps, temporary_files, wal, watch_for_hang};
 use crate::storage::data_dir::PG;
-use crate::storage::files::in_background;
+use crate::storage::files::{self, in_background};
 use crate::{State, stop_hazard, transfer};
 
 /// The pause after a failure doubles from the first of these to the second.
@@ -39,6 +40,7 @@ const LAST_QUESTION_WAIT_MAX: Duration = Duration::from_secs(2);
 const SHEDDING_WAIT_MAX: Duration = Duration::from_secs(60);
 
 const STARTING: &str = "waiting for PostgreSQL";
+const WRITE_LOST: &str = "the disk has failed to store what PostgreSQL wrote";
 const SILENT: &str = "PostgreSQL is not answering";
 
 /// How an attempt ended.
@@ -271,8 +273,14 @@ impl Supervisor {
             Some(files) => files,
             None => in_background(move || transfer::examine(&examined)).await?,
         };
+        let lost_write = member.dir.path(PG).join(LOST_WRITE_FILE);
+        if lost_write.exists() {
+            member.recipient.lock().database_failed();
+            self.database_failure = WRITE_LOST.into();
+        }
         transfer::secure_database(&member, peer, files, &self.database_failure).await?;
         in_background(move || {
+            files::remove(&lost_write)?;
             member.dir.make_private(PG)?;
             crate::archive::forget_unless_archiving(&member)?;
             member.dir.accept_database()?;
@@ -329,10 +337,11 @@ impl Supervisor {
                 false => member.serve(),
             }
         };
-        let stopping = server.stopping();
+        let (stopping, write_lost) = (server.stopping(), server.keeper.write_lost());
         Err(tokio::select! {
             cause = server.ended() => postgres_trouble("PostgreSQL crashed", cause),
             () = stopping => Trouble::Hang("another program told PostgreSQL to shut down".into()),
+            () = write_lost => Trouble::Hang(WRITE_LOST.into()),
             hang = watch_for_hang(&member.postgres, silent) => Trouble::Passing(hang),
             hang = self.hangs.watch(&member) => Trouble::Hang(hang),
             never = wal::note_flushes(&member.postgres) => match never {},
@@ -348,6 +357,10 @@ impl Supervisor {
             failure = replicating => match failure {
                 Ok(failure @ Failure::Forked(_)) => {
                     member.recipient.lock().database_forked();
+                    Trouble::Database(failure.to_string())
+                }
+                Ok(failure @ Failure::Outrun) => {
+                    member.recipient.lock().database_outrun();
                     Trouble::Database(failure.to_string())
                 }
                 Ok(failure) => replicator_trouble(&failure),
@@ -493,7 +506,7 @@ async fn hand_over(member: &Member) {
 fn replicator_trouble(failure: &Failure) -> Trouble {
     let reason = failure.to_string();
     match failure {
-        Failure::Log(_) | Failure::Damaged(_) | Failure::Outrun => Trouble::Database(reason),
+        Failure::Log(_) | Failure::Damaged(_) => Trouble::Database(reason),
         Failure::Format(_) => Trouble::Fatal(Error::Refused(reason)),
         Failure::Apply(_) | Failure::Refused(_) => Trouble::Doubtful(reason),
         // Another member's database has the row already, and to copy it takes little memory.

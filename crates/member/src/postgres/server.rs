@@ -6,7 +6,9 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlock_link::{COMMITTING_VARIABLE, HIGH_WATER_VARIABLE, PULSE_VARIABLE};
+use interlock_link::{
+    COMMITTING_VARIABLE, HIGH_WATER_VARIABLE, LOST_WRITE_VARIABLE, PULSE_VARIABLE,
+};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::process::Child;
@@ -68,6 +70,8 @@ impl Server {
         bequeath(&mut command, presence.as_raw_fd());
         bequeath(&mut command, postgres.lives.descriptor());
         command.env(COMMITTING_VARIABLE, postgres.lives.descriptor().to_string());
+        bequeath(&mut command, keeper.lost_writes().descriptor());
+        command.env(LOST_WRITE_VARIABLE, keeper.lost_writes().descriptor().to_string());
         let pulse = open_pulse(&dir.path(""))?;
         bequeath(&mut command, pulse.as_raw_fd());
         command.env(PULSE_VARIABLE, pulse.as_raw_fd().to_string());
