@@ -14,7 +14,7 @@ use crate::ConfigFile;
 pub struct Eject {
     /// A backup, which is changed where it lies [default: the member's own database]
     backup: Option<PathBuf>,
-    /// Go ahead, though the member's log holds commits that its database lacks
+    /// Go ahead, though it may not be whole, or its member's log holds commits that it lacks
     #[arg(long)]
     accept_loss: bool,
     /// Drop the views, defaults and other objects that use Interlock's functions or views

@@ -43,7 +43,6 @@ mod state;
 mod state_machine;
 mod stats;
 mod timeline;
-mod unapplied;
 mod voiding;
 
 use std::sync::Arc;
@@ -77,7 +76,6 @@ pub use run_ahead::Lead;
 pub use signals::{end_backend, signal_backend};
 pub use stats::{Branch, MemberProgress, SlowApplier, Stats, Tally};
 use tokio::sync::{mpsc, oneshot};
-pub use unapplied::count_unapplied;
 pub use voiding::{Crashes, Lives, StuckCommit, VoidError, tell_absence};
 
 use crate::command::{Command, Reply};
@@ -238,6 +236,11 @@ impl Replicator {
     /// of all commits that were acknowledged before this call.
     pub async fn heartbeat(&self) -> Result<(), CommitError> {
         self.shared.submit(Command::Pulse).await.map(drop)
+    }
+
+    /// The timeline of the last entry that this member has read.
+    pub fn timeline(&self) -> interlock_writeset::Timeline {
+        *self.shared.timeline.lock()
     }
 
     /// The format that the group uses, as far as this member has read the log.

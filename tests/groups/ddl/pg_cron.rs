@@ -295,3 +295,18 @@ fn a_zone_that_is_also_an_abbreviation_has_summer_time() {
         assert_eq!(read(), [row(winter, 1, 't'), row(summer, 2, 't')], "{zone}");
     }
 }
+
+#[test]
+fn an_ejected_database_names_itself_to_pg_cron() {
+    if is_missing() {
+        return;
+    }
+    let group = start(1);
+    group.stop(1);
+    group.operate(1, &["eject"]).succeeds();
+    let (_plain, session) = crate::operations::eject::serve(&group, &group.data_dir(1).join("pg"));
+    assert_eq!(
+        session.value("SHOW cron.database_name"),
+        session.value("SELECT current_database()")
+    );
+}

@@ -19,14 +19,14 @@ use interlock_tests::{
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
-const SCHEMA: &str = "CREATE TABLE booking (id bigserial PRIMARY KEY, seat text)";
-const BOOK: &str = "INSERT INTO booking (seat) VALUES ('window') RETURNING id";
+pub const SCHEMA: &str = "CREATE TABLE booking (id bigserial PRIMARY KEY, seat text)";
+pub const BOOK: &str = "INSERT INTO booking (seat) VALUES ('window') RETURNING id";
 
 /// A pgBackRest repository in a directory.
-struct Repository(TempDir);
+pub struct Repository(TempDir);
 
 impl Repository {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let repository = Self(scratch_dir());
         fs::create_dir(repository.path()).unwrap();
         fs::set_permissions(repository.path(), Permissions::from_mode(0o777)).unwrap();
@@ -34,7 +34,7 @@ impl Repository {
         repository
     }
 
-    fn write_config(&self) {
+    pub fn write_config(&self) {
         let path = self.path().display().to_string();
         let draft = self.0.path().join("draft");
         fs::write(&draft, format!("[global]\nrepo1-path={path}\ncompress-type=lz4\n")).unwrap();
@@ -42,11 +42,11 @@ impl Repository {
         fs::rename(draft, self.config()).unwrap();
     }
 
-    fn path(&self) -> PathBuf {
+    pub fn path(&self) -> PathBuf {
         self.0.path().join("repository")
     }
 
-    fn config(&self) -> String {
+    pub fn config(&self) -> String {
         self.0.path().join("pgbackrest.conf").display().to_string()
     }
 
@@ -56,7 +56,12 @@ impl Repository {
     }
 
     /// Restarts a member so that it archives here, and waits for its first backup.
-    fn archive(&self, group: &Group, id: u64, adjust: impl FnOnce(&mut ArchiveConfig)) -> String {
+    pub fn archive(
+        &self,
+        group: &Group,
+        id: u64,
+        adjust: impl FnOnce(&mut ArchiveConfig),
+    ) -> String {
         let mut archive = ArchiveConfig {
             pgbackrest_config: self.config().into(),
             flush_every: "2s".parse().unwrap(),
@@ -68,7 +73,7 @@ impl Repository {
     }
 
     /// The position and the time of the one commit since `since` whose summary has this text.
-    fn find(&self, since: Timestamp, text: &str) -> (String, String) {
+    pub fn find(&self, since: Timestamp, text: &str) -> (String, String) {
         let listing = self.commits(since);
         let found: Vec<_> = listing.lines().filter(|line| line.contains(text)).collect();
         assert_eq!(found.len(), 1, "{text} in:\n{listing}");
@@ -76,16 +81,16 @@ impl Repository {
         (words.next().unwrap(), words.next().unwrap())
     }
 
-    fn commits(&self, since: Timestamp) -> String {
+    pub fn commits(&self, since: Timestamp) -> String {
         interlock(&["archive", "commits", &self.config(), "--since", &since.to_string()]).succeeds()
     }
 
-    fn init(&self, machine: &Machine, arguments: &[&str]) -> Output {
+    pub fn init(&self, machine: &Machine, arguments: &[&str]) -> Output {
         machine.init(&[&["--from-archive", &self.config()], arguments].concat())
     }
 
     /// Founds a group and starts it.
-    fn restore(&self, group: &Group, arguments: &[&str]) -> Restored {
+    pub fn restore(&self, group: &Group, arguments: &[&str]) -> Restored {
         let mut machine = Machine::bare();
         let printed = self.init(&machine, arguments).succeeds();
         machine.start();
@@ -94,19 +99,19 @@ impl Repository {
     }
 }
 
-struct Restored {
-    session: Session,
+pub struct Restored {
+    pub session: Session,
     machine: Machine,
-    printed: String,
+    pub printed: String,
 }
 
 impl Restored {
-    fn bookings(&self) -> BTreeSet<i64> {
+    pub fn bookings(&self) -> BTreeSet<i64> {
         self.session.run("SELECT id FROM booking").iter().map(|id| id.parse().unwrap()).collect()
     }
 }
 
-fn password_of(group: &Group) -> String {
+pub fn password_of(group: &Group) -> String {
     group.url(1).split_once('@').unwrap().0.rsplit_once(':').unwrap().1.to_owned()
 }
 
@@ -119,18 +124,18 @@ fn restart_with(group: &Group, id: u64, archive: Option<ArchiveConfig>) {
     group.wait_online(&[id]);
 }
 
-fn status(group: &Group, id: u64) -> ArchiveStatus {
+pub fn status(group: &Group, id: u64) -> ArchiveStatus {
     group.status(id).archive.expect("it archives")
 }
 
 /// Waits until the member's stanza has a backup, and returns the stanza's name.
-fn backed_up(group: &Group, id: u64) -> String {
+pub fn backed_up(group: &Group, id: u64) -> String {
     wait_until("there is a backup", || status(group, id).last_backup > 0);
     status(group, id).stanza.unwrap()
 }
 
 /// Waits until the member has archived all that has been acknowledged.
-fn archived(group: &Group, id: u64) {
+pub fn archived(group: &Group, id: u64) {
     let now = Timestamp::now().as_second();
     wait_until("all is archived", || status(group, id).archived_until > now);
 }

@@ -72,16 +72,16 @@ fn assert_same(ejected: &[String], control: &[String]) {
     );
 }
 
-fn config_of(group: &Group, id: u64) -> String {
+pub fn config_of(group: &Group, id: u64) -> String {
     group.dev().config_path(MemberId(id)).display().to_string()
 }
 
-fn eject(group: &Group, id: u64, options: &[&str]) -> Output {
+pub fn eject(group: &Group, id: u64, options: &[&str]) -> Output {
     interlock(&[&["eject", "--config", &config_of(group, id)], options].concat())
 }
 
 /// Serves an ejected directory to the group's superuser, with the password that it had.
-fn serve(group: &Group, data: &Path) -> (Plain, Session) {
+pub fn serve(group: &Group, data: &Path) -> (Plain, Session) {
     let url = group.superuser_url(1);
     let (login, place) = url.trim_start_matches("postgresql://").split_once('@').unwrap();
     let plain = Plain::start_on(data, login, place.split_once('/').unwrap().1);
@@ -89,7 +89,7 @@ fn serve(group: &Group, data: &Path) -> (Plain, Session) {
     (plain, session)
 }
 
-fn backup_of(group: &Group, name: &str) -> PathBuf {
+pub fn backup_of(group: &Group, name: &str) -> PathBuf {
     let backup = group.dir().join(name);
     group.dev().back_up(MemberId(1), &backup).unwrap();
     backup
@@ -335,7 +335,9 @@ fn a_plain_postgres_refuses_to_drop_the_extension_from_a_backup_and_names_eject(
     session.fails("DROP SCHEMA interlock CASCADE", "2BP01");
     drop(session);
     plain.shut_down();
-    interlock(&["eject", backup.to_str().unwrap()]).succeeds();
+    // Its manifest no longer fits, since a server has run on it.
+    interlock(&["eject", backup.to_str().unwrap()]).fails_with("its files cannot be checked");
+    interlock(&["eject", backup.to_str().unwrap(), "--accept-loss"]).succeeds();
     assert_works(&serve(&group, &backup).1);
 }
 

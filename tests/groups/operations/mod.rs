@@ -2,14 +2,18 @@
 
 mod alerts;
 mod archive;
+mod archive_ends;
 mod backups;
 mod capacity;
 mod certificates;
 mod changes;
 mod checkpoints;
 mod container;
+mod damaged_copies;
 mod day_two;
-mod eject;
+pub mod eject;
+mod eject_refusals;
+mod eject_settings;
 mod haproxy;
 pub mod import;
 mod import_settings;

@@ -3,7 +3,8 @@
 //! Nothing here can stop the member. A failure is shown in the status, and tried again.
 
 use std::convert::Infallible;
-use std::process::{Command, Output, Stdio};
+use std::os::fd::AsRawFd;
+use std::process::{Command, Output};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,24 +14,24 @@ use jiff::Timestamp;
 use tokio::time::{sleep, timeout};
 
 use super::ArchiveStatus;
+use super::histories::History;
+use super::outbox::{Outbox, Parcel, Round};
 use super::pgbackrest::{
-    PgBackRest, StanzaInfo, control_annotation, option, outcome, settings_annotation,
+    BackupInfo, PgBackRest, StanzaInfo, control_annotation, history_annotation, option, outcome,
+    settings_annotation,
 };
 use super::queue::{Segments, WalQueue};
 use crate::State;
 use crate::config::{ArchiveConfig, Size};
 use crate::error::{Context, Error, Result, failed};
 use crate::member::Member;
-use crate::postgres::{PORT, SYSTEM_OPTIONS, carried};
-use crate::storage::data_dir::PG;
+use crate::postgres::{PORT, SYSTEM_OPTIONS, carried, children, wal_reader};
+use crate::storage::data_dir::{PG, RUN};
 use crate::storage::files::{self, in_background};
 
 /// Names the stanza that holds this database's WAL so far. Its prefix keeps it out of backups and state
 /// transfers, so a database that came by one of those begins a stanza of its own.
 const STANZA_FILE: &str = "pgsql_tmp_interlock_stanza";
-
-/// How many files are pushed side by side.
-pub const PUSHES_AT_ONCE: usize = 4;
 
 /// pgBackRest's exit code if the repository has a segment of the same name and other contents.
 const EXIT_DUPLICATE: i32 = 45;
@@ -40,6 +41,10 @@ const RETRY_AFTER: Duration = Duration::from_secs(2);
 
 /// A command about one file or one stanza's description that takes longer is taken to hang.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(120);
+
+/// How long a repository that is slow may hold up a stop, and how long a group without a quorum may.
+const STOP_WAIT_MAX: Duration = Duration::from_secs(15);
+const LAST_HEARTBEAT_WAIT_MAX: Duration = Duration::from_secs(2);
 
 const DAY_SECONDS: i64 = 86_400;
 
@@ -55,14 +60,21 @@ pub fn forget_unless_archiving(member: &Member) -> Result<()> {
 
 /// Archives, if the settings say so. Dropping the future ends all that it has started.
 pub async fn keep_archiving(member: &Arc<Member>) -> Infallible {
-    let Some(settings) = &member.config.archive else { return std::future::pending().await };
-    let queue = WalQueue(member.dir.shared_path(PG).join("pg_wal"));
-    let archiver = Archiver { member, settings, queue };
+    let Some(archiver) = Archiver::of(member) else { return std::future::pending().await };
     loop {
         tokio::select! {
             () = archiver.bound_queue() => {}
             () = archiver.fill_stanza() => {}
         }
+    }
+}
+
+/// Archives the last commits of a member that is about to stop, since it may be the last to have them.
+pub async fn archive_the_rest(member: &Arc<Member>) {
+    let Some(archiver) = Archiver::of(member) else { return };
+    let slow = |_| Err(Error::Failed(format!("it took over {STOP_WAIT_MAX:?}")));
+    if let Err(error) = timeout(STOP_WAIT_MAX, archiver.finish()).await.unwrap_or_else(slow) {
+        tracing::warn!(%error, "the last commits are not archived until the next start");
     }
 }
 
@@ -72,7 +84,12 @@ struct Archiver<'a> {
     queue: WalQueue,
 }
 
-impl Archiver<'_> {
+impl<'a> Archiver<'a> {
+    fn of(member: &'a Arc<Member>) -> Option<Self> {
+        let queue = WalQueue(member.dir.shared_path(PG).join("pg_wal"));
+        Some(Self { member, settings: member.config.archive.as_ref()?, queue })
+    }
+
     /// Keeps waiting WAL from filling the disk, whatever pgBackRest does. Without a stanza none is
     /// kept. Returns once it has given up a stanza, for having too much.
     async fn bound_queue(&self) {
@@ -119,11 +136,37 @@ impl Archiver<'_> {
             sleep(RETRY_AFTER).await;
         };
         self.show(|status| status.stanza = Some(stanza.clone()));
-        tokio::select! {
-            () = self.keep_pushing(&stanza) => {}
+        let hole = tokio::select! {
+            hole = self.keep_pushing(&stanza) => hole,
             never = self.keep_flushing() => match never {},
-            never = self.keep_backing_up(&stanza) => match never {},
+            never = self.follow_histories(&stanza) => match never {},
+        };
+        let Some(hole) = hole else { return };
+        tracing::error!(%stanza, "{hole}; a new stanza with a full backup will follow");
+        // The next stanza must not begin with the same hole.
+        let given_up = async {
+            self.store_stanza(None).await?;
+            self.queue.release(self.queue.ready().await?).await
+        };
+        self.report_wal(&given_up.await.and(Err::<(), _>(Error::Failed(hole))));
+    }
+
+    /// Closes the current segment, and pushes all that waits.
+    async fn finish(&self) -> Result<()> {
+        let Some(stanza) = self.stored_stanza().await? else { return Ok(()) };
+        if let Ok(replicator) = self.member.replicator() {
+            let _ = timeout(LAST_HEARTBEAT_WAIT_MAX, replicator.heartbeat()).await;
         }
+        if !self.continues(&stanza).await? {
+            return Err(Error::Failed("the stanza cannot be continued".into()));
+        }
+        let (segment, mut outbox) = (self.close_segment().await?, Outbox::default());
+        while self.is_waiting(&segment).await? {
+            if let Pushed::Hole(hole) = self.push_some(&stanza, &mut outbox).await? {
+                return Err(Error::Failed(hole));
+            }
+        }
+        Ok(())
     }
 
     /// The stanza that this database's WAL continues, or else a new one.
@@ -144,7 +187,16 @@ impl Archiver<'_> {
     /// repository was put back to an earlier state.
     async fn continues(&self, stanza: &str) -> Result<bool> {
         let Some(info) = self.info(Some(stanza)).await?.pop() else { return Ok(false) };
-        let Some(last) = info.last_segment() else { return Ok(info.backups.is_empty()) };
+        // Only its WAL shows that a backup is of this database, and not of a future that was undone.
+        let lacks_wal = |backup: &&BackupInfo| Some(&*backup.archive.stop) > info.last_segment();
+        for backup in info.backups.iter().filter(lacks_wal) {
+            let (database, end) = (self.member.dir.path(PG), backup.end().unwrap_or(0));
+            let look = move || wal_reader::has_backup_end(&database, end).on("read", &database);
+            if !in_background(look).await? {
+                return Ok(false);
+            }
+        }
+        let Some(last) = info.last_segment() else { return Ok(true) };
         let sql = "SELECT pg_walfile_name(pg_current_wal_insert_lsn()), bytes_per_wal_segment \
                    FROM pg_control_init()";
         let row = self.query(sql).await?;
@@ -153,58 +205,73 @@ impl Archiver<'_> {
             return Ok(false);
         };
         let next = segments.name(number + 1);
-        // Only its WAL shows that a backup is of this database, and not of a future that was undone.
-        if last >= current
-            || info.backups.iter().any(|backup| *backup.archive.stop > *last)
-            || *next < *current && self.queue.has_released(&next)
-        {
+        if last >= current || *next < *current && self.queue.has_released(&next) {
             return Ok(false);
         }
+        let parcels = match self.pack(&mut Outbox::default(), vec![last.to_owned()]).await? {
+            Round::Push(parcels) => parcels,
+            Round::Hole(_) => return Ok(false),
+        };
         // pgBackRest compares a segment that it has already.
-        match self.push(stanza, last).await? {
+        match self.push(stanza, &parcels[0]).await? {
             Some(output) if output.status.code() == Some(EXIT_DUPLICATE) => Ok(false),
             output => output.as_ref().map(outcome).transpose().map(|_| true),
         }
     }
 
-    /// Pushes the files that wait. Returns if the stanza can no longer be continued.
-    async fn keep_pushing(&self, stanza: &str) {
+    /// Pushes the files that wait. Returns if the stanza can no longer be continued, with the damage to
+    /// the WAL if that is why.
+    async fn keep_pushing(&self, stanza: &str) -> Option<String> {
+        let mut outbox = Outbox::default();
         loop {
-            let pushed = self.push_some(stanza).await;
-            match pushed {
-                Ok(0) => sleep(POLL).await,
-                Ok(_) => self.report_wal(&pushed),
-                Err(_) => {
-                    self.report_wal(&pushed);
+            match self.push_some(stanza, &mut outbox).await {
+                Ok(Pushed::Nothing) => sleep(POLL).await,
+                Ok(Pushed::Hole(hole)) => return Some(hole),
+                pushed @ Ok(Pushed::Files) => self.report_wal(&pushed),
+                failure @ Err(_) => {
+                    self.report_wal(&failure);
+                    outbox = Outbox::default();
                     sleep(RETRY_AFTER).await;
                     if self.continues(stanza).await.is_ok_and(|continues| !continues) {
-                        return;
+                        return None;
                     }
                 }
             }
         }
     }
 
-    /// Pushes the oldest few files, and says how many. None is released unless all have arrived, so
-    /// the repository can lack only some of the last few.
-    async fn push_some(&self, stanza: &str) -> Result<usize> {
-        let mut names = self.queue.ready().await?;
-        names.truncate(PUSHES_AT_ONCE);
-        for pushed in join_all(names.iter().map(|name| self.push(stanza, name))).await {
+    /// Pushes the oldest few files. None is released unless all have arrived, so the repository can lack
+    /// only some of the last few.
+    async fn push_some(&self, stanza: &str, outbox: &mut Outbox) -> Result<Pushed> {
+        let parcels = match self.pack(outbox, self.queue.ready().await?).await? {
+            Round::Push(parcels) if parcels.is_empty() => return Ok(Pushed::Nothing),
+            Round::Push(parcels) => parcels,
+            Round::Hole(hole) => return Ok(Pushed::Hole(hole)),
+        };
+        for pushed in join_all(parcels.iter().map(|parcel| self.push(stanza, parcel))).await {
             pushed?.as_ref().map(outcome).transpose()?;
         }
-        let count = names.len();
-        self.queue.release(names).await.map(|()| count)
+        self.queue.release(outbox.delivered(parcels)).await.map(|()| Pushed::Files)
     }
 
-    /// Pushes one file, unless it is gone. A crash can bring back the mark of one that was recycled.
-    async fn push(&self, stanza: &str, name: &str) -> Result<Option<Output>> {
-        if !self.queue.has(name) {
-            return Ok(None);
-        }
+    async fn pack(&self, outbox: &mut Outbox, names: Vec<String>) -> Result<Round> {
+        let (mut moved, queue) = (std::mem::take(outbox), self.queue.clone());
+        let round;
+        (round, *outbox) = in_background(move || Ok((moved.pack(&queue, &names)?, moved))).await?;
+        Ok(round)
+    }
+
+    /// Pushes one file, unless it is gone. pgBackRest takes its name from a link to the copy.
+    async fn push(&self, stanza: &str, Parcel { name, copy }: &Parcel) -> Result<Option<Output>> {
+        let Some(descriptor) = copy.as_ref().map(AsRawFd::as_raw_fd) else { return Ok(None) };
+        let link = self.member.dir.shared_path(RUN).join(name);
         let mut command = self.command("archive-push", Some(stanza))?;
-        command.arg(self.queue.0.join(name));
-        answer(command).await.map(Some)
+        children::bequeath(command.arg(&link), descriptor);
+        files::remove(&link)?;
+        std::os::unix::fs::symlink(format!("/proc/self/fd/{descriptor}"), &link)
+            .on("create", &link)?;
+        let output = answer(command).await;
+        files::remove(&link).and(output).map(Some)
     }
 
     async fn keep_flushing(&self) -> Infallible {
@@ -225,8 +292,8 @@ impl Archiver<'_> {
         let began = Timestamp::now().as_second();
         // A member that is out of service archives what it has, too.
         let heartbeat = self.member.replicator()?.heartbeat().await;
-        let segment: String = self.query("SELECT pg_walfile_name(pg_switch_wal())").await?.get(0);
-        while self.queue.ready().await?.first().is_some_and(|oldest| *oldest <= segment) {
+        let segment = self.close_segment().await?;
+        while self.is_waiting(&segment).await? {
             sleep(POLL).await;
         }
         heartbeat.map_err(failed("log a heartbeat"))?;
@@ -234,21 +301,66 @@ impl Archiver<'_> {
         Ok(())
     }
 
-    async fn keep_backing_up(&self, stanza: &str) -> Infallible {
+    async fn close_segment(&self) -> Result<String> {
+        Ok(self.query("SELECT pg_walfile_name(pg_switch_wal())").await?.get(0))
+    }
+
+    /// Whether this segment or an earlier one has yet to be released.
+    async fn is_waiting(&self, segment: &str) -> Result<bool> {
+        Ok(self.queue.ready().await?.first().is_some_and(|oldest| **oldest <= *segment))
+    }
+
+    /// Takes backups, and has the stanza name the history that this member is on.
+    async fn follow_histories(&self, stanza: &str) -> Infallible {
+        let timeline = || self.member.replicator().ok().map(|it| it.timeline());
         loop {
-            let result = self.back_up_if_due(stanza).await;
+            let Some(history) = self.confirm_history().await else {
+                sleep(POLL).await;
+                continue;
+            };
+            let change = async {
+                while timeline() == Some(history.timeline) {
+                    sleep(POLL).await;
+                }
+            };
+            // A backup that is under way would name the old one, and holds a lock that `annotate` needs.
+            tokio::select! {
+                () = change => {}
+                never = self.keep_backing_up(stanza, history) => match never {},
+            }
+        }
+    }
+
+    /// Only a commit that is applied here shows that the log's history is this database's too.
+    async fn confirm_history(&self) -> Option<History> {
+        let replicator = self.member.replicator().ok()?;
+        replicator.heartbeat().await.ok()?;
+        let timeline = replicator.timeline();
+        Some(History { timeline, term: self.member.peer().ok()?.status().borrow().term })
+    }
+
+    async fn keep_backing_up(&self, stanza: &str, history: History) -> Infallible {
+        loop {
+            let result = self.back_up_if_due(stanza, history).await;
             self.report(&result, "could not take a backup", |status| &mut status.backup_error);
             let is_first = result.is_ok() && self.member.archive.lock().last_backup == 0;
             sleep(if is_first { POLL } else { self.settings.flush_every.unsigned_abs() }).await;
         }
     }
 
-    async fn back_up_if_due(&self, stanza: &str) -> Result<()> {
+    async fn back_up_if_due(&self, stanza: &str, history: History) -> Result<()> {
+        let info = self.info(Some(stanza)).await?.pop();
+        let noted = info.as_ref().and_then(StanzaInfo::history).map(|it| it.timeline);
+        let backups = info.map_or(Vec::new(), |it| it.backups);
+        if let Some(newest) = backups.last().filter(|_| noted != Some(history.timeline)) {
+            let mut annotate = self.command("annotate", Some(stanza))?;
+            annotate.arg(format!("--set={}", newest.label)).arg(history_annotation(history));
+            outcome(&answer(annotate).await?)?;
+        }
         // A member that is behind needs its disk to catch up.
         if self.member.state() != State::Online {
             return Ok(());
         }
-        let backups = self.info(Some(stanza)).await?.pop().map_or(Vec::new(), |it| it.backups);
         let last = backups.last().map(|backup| backup.timestamp.stop);
         let last_full = backups.iter().rfind(|it| it.kind == "full").map(|it| it.timestamp.stop);
         self.show(|status| status.last_backup = last.unwrap_or(0));
@@ -265,7 +377,7 @@ impl Archiver<'_> {
         // Its own check wants to see itself in `archive_command`. The flush below stands in for it.
         backup.args(["--start-fast", "--no-archive-check", "--no-expire-auto"]);
         let database = self.member.dir.path(PG);
-        backup.arg(format!("--type={kind}"));
+        backup.arg(format!("--type={kind}")).arg(history_annotation(history));
         backup.arg(in_background(move || control_annotation(&database)).await?);
         backup.arg(settings_annotation(&carried::lines_of(&self.member.config)));
         outcome(&run(backup).await?)?;
@@ -378,6 +490,13 @@ impl Archiver<'_> {
     }
 }
 
+/// What came of one round of pushes.
+enum Pushed {
+    Nothing,
+    Files,
+    Hole(String),
+}
+
 /// Those of one member's stanzas, oldest first, that have no backup, or that a later one has replaced
 /// since before `horizon`.
 fn superseded(stanzas: &[StanzaInfo], horizon: i64) -> impl Iterator<Item = &StanzaInfo> {
@@ -389,10 +508,8 @@ fn superseded(stanzas: &[StanzaInfo], horizon: i64) -> impl Iterator<Item = &Sta
 }
 
 /// Runs a command to its end. Dropping the future kills it.
-async fn run(mut command: Command) -> Result<Output> {
-    command.stdout(Stdio::piped()).stderr(Stdio::piped());
-    let child = tokio::process::Command::from(command).kill_on_drop(true).spawn();
-    child.doing("run pgbackrest")?.wait_with_output().await.doing("run pgbackrest")
+async fn run(command: Command) -> Result<Output> {
+    children::output_of_group("pgbackrest", command).await
 }
 
 /// Runs a command that should not take long.

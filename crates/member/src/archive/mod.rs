@@ -1,6 +1,9 @@
 //! Point-in-time recovery, with pgBackRest. README.md has the design.
 
 mod archiver;
+mod choice;
+mod histories;
+mod outbox;
 mod pgbackrest;
 mod queue;
 mod reader;
@@ -8,12 +11,12 @@ mod search;
 
 use std::path::PathBuf;
 
-pub(crate) use archiver::{forget_unless_archiving, keep_archiving};
+pub(crate) use archiver::{archive_the_rest, forget_unless_archiving, keep_archiving};
+pub use choice::Coverage;
 pub use interlock_replicator::RecordedCommit;
 use interlock_writeset::Position;
 pub use jiff::Timestamp;
 pub(crate) use pgbackrest::{PgBackRest, StanzaInfo};
-pub use reader::Coverage;
 pub(crate) use reader::RestorePlan;
 use serde::{Deserialize, Serialize};
 

@@ -6,12 +6,14 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::sync::OnceLock;
 
-use nix::sys::signal::Signal;
 use nix::unistd::geteuid;
 use serde::Deserialize;
+use tokio_postgres::types::PgLsn;
 
+use super::histories::History;
 use crate::error::{Context, Error, Result, failed};
 use crate::postgres::Postgres;
+use crate::postgres::children::reading_program;
 
 /// The status of a stanza whose repository could not be read.
 const STATUS_UNREADABLE: u32 = 99;
@@ -22,6 +24,9 @@ const CONTROL_ANNOTATION: &str = "pg_control";
 
 /// Each backup has its member's settings in an annotation of this name, since they lie outside the database.
 const SETTINGS_ANNOTATION: &str = "settings";
+
+/// The newest backup of a stanza names the stanza's [`History`] in an annotation of this name.
+const HISTORY_ANNOTATION: &str = "history";
 
 /// The size of `pg_control`, and of the part of it that can be other than zeros.
 const CONTROL_BYTES: usize = 8192;
@@ -69,6 +74,11 @@ pub struct BackupInfo {
 }
 
 impl BackupInfo {
+    /// The LSN at which it ended.
+    pub fn end(&self) -> Option<u64> {
+        self.lsn.stop.parse::<PgLsn>().ok().map(u64::from)
+    }
+
     /// The lines of its [`settings_annotation`], unless it was taken by hand.
     pub fn settings(&self) -> Option<Vec<u8>> {
         hex::decode(self.annotation.get(SETTINGS_ANNOTATION)?).ok()
@@ -121,7 +131,7 @@ impl PgBackRest {
 
     /// A command that only reads the repository. So even as root it leaves no file there that others cannot open.
     pub fn reading(&self, verb: &str, stanza: Option<&str>) -> Command {
-        let mut command = self.with_options(Command::new(&self.program), verb, stanza);
+        let mut command = self.with_options(reading_program(&self.program), verb, stanza);
         let refuses_root = || self.version().is_some_and(|it| it[..] >= FIRST_TO_REFUSE_ROOT[..]);
         if geteuid().is_root() && *self.refuses_root.get_or_init(refuses_root) {
             command.arg("--allow-root");
@@ -129,16 +139,31 @@ impl PgBackRest {
         command
     }
 
+    /// When a stanza last took a file of WAL, in seconds since 1970 by the repository's clock.
+    pub fn last_push(&self, stanza: &str) -> Result<Option<i64>> {
+        #[derive(Deserialize)]
+        struct Entry {
+            time: Option<i64>,
+        }
+        let mut list = self.reading("repo-ls", None);
+        list.args(["--recurse", "--output=json"]).arg(format!("archive/{stanza}"));
+        let json = outcome(&list.output().doing("run pgbackrest")?)?;
+        let entries: BTreeMap<String, Entry> =
+            serde_json::from_str(&json).map_err(failed("understand pgbackrest"))?;
+        Ok(entries.iter().filter(|(path, _)| path.contains('/')).filter_map(|it| it.1.time).max())
+    }
+
     /// The numbers in what it prints, such as "pgBackRest 2.59.1" or "pgBackRest 2.60dev".
     fn version(&self) -> Option<Vec<u32>> {
-        let printed = outcome(&Command::new(&self.program).arg("version").output().ok()?).ok()?;
+        let printed =
+            outcome(&reading_program(&self.program).arg("version").output().ok()?).ok()?;
         let line = printed.lines().find_map(|line| line.strip_prefix("pgBackRest "))?;
         Some(line.split(|it: char| !it.is_ascii_digit()).map_while(|it| it.parse().ok()).collect())
     }
 
-    /// A command that runs as PostgreSQL's user, and ends with the thread that starts it.
+    /// A command that runs as PostgreSQL's user, and ends with the thread that starts it. So do its workers.
     pub fn beside(&self, postgres: &Postgres, verb: &str, stanza: Option<&str>) -> Command {
-        let program = postgres.program(&self.program.to_string_lossy(), Signal::SIGKILL);
+        let program = postgres.forking_program(&self.program);
         let mut command = self.with_options(program, verb, stanza);
         command.envs(Self::environment());
         if verb != "info" {
@@ -198,6 +223,11 @@ pub fn settings_annotation(lines: &str) -> String {
     format!("--annotation={SETTINGS_ANNOTATION}={}", hex::encode(format!("{lines}\n")))
 }
 
+/// The option that annotates a backup with its stanza's history.
+pub fn history_annotation(history: History) -> String {
+    format!("--annotation={HISTORY_ANNOTATION}={history}")
+}
+
 /// What a command printed if it succeeded, and otherwise its complaint, on one line.
 pub fn outcome(output: &Output) -> Result<String> {
     if output.status.success() {
@@ -232,6 +262,12 @@ impl StanzaInfo {
         let why = &self.repo.first().map_or(&self.status, |it| &it.status).message;
         let (name, why) = (&self.name, on_one_line(why));
         Err(Error::Failed(format!("pgbackrest cannot read the stanza {name}: {why}")))
+    }
+
+    /// The history of its last commits. All its earlier ones belong to that too.
+    pub fn history(&self) -> Option<History> {
+        let noted = self.backups.iter().rev().find_map(|it| it.annotation.get(HISTORY_ANNOTATION));
+        History::parse(noted?)
     }
 
     /// The name of the newest segment of WAL in it.

@@ -33,14 +33,15 @@ impl WalQueue {
     /// Lets PostgreSQL recycle these files.
     pub async fn release(&self, names: Vec<String>) -> Result<()> {
         let queue = self.clone();
-        let release = move |name: &String| match fs::rename(
-            queue.mark(name, "ready"),
-            queue.mark(name, "done"),
-        ) {
+        in_background(move || names.iter().try_for_each(|name| queue.release_now(name))).await
+    }
+
+    /// The same for one file, on a thread that may block.
+    pub fn release_now(&self, name: &str) -> Result<()> {
+        match fs::rename(self.mark(name, "ready"), self.mark(name, "done")) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            renamed => renamed.on("rename", &queue.mark(name, "ready")),
-        };
-        in_background(move || names.iter().try_for_each(release)).await
+            renamed => renamed.on("rename", &self.mark(name, "ready")),
+        }
     }
 
     /// Whether this file is still here.

@@ -20,6 +20,8 @@ pub struct Located {
 #[derive(Debug)]
 pub struct Stop {
     pub lsn: u64,
+    /// Whether the record at `lsn` is replayed too. The data may then turn out to be short of `after`.
+    pub is_inclusive: bool,
     /// The position of the data at `lsn`.
     pub after: Position,
     /// The commits of the target's own batch that come before the target.
@@ -101,12 +103,18 @@ impl Found {
         self.from.first()?.record.commits.iter().find(|commit| target.omits(commit))
     }
 
+    /// The last record before the target, if it has only a summary of its commit.
+    pub fn last_if_alone(&self) -> Option<&Located> {
+        let is_summary = |it: &RecordedCommit| matches!(it.content, CommitContent::Summary(_));
+        self.before.as_ref().filter(|it| it.record.commits.iter().any(is_summary))
+    }
+
     /// How to get to the target, unless it lies outside of the records or in a gap between them.
     pub fn stop(&self, target: RecoveryTarget) -> Option<Stop> {
         let before = self.before.as_ref()?;
         let last_before = before.record.commits.last()?;
         if target == RecoveryTarget::End {
-            return Some(Stop::within(before, last_before, None));
+            return self.last_if_alone().is_none().then(|| Stop::within(before, last_before, None));
         }
         let (first, omitted) = (&self.from.first()?.record, self.first_omitted(target)?);
         // A batch that failed is tried again, perhaps without a commit that was voided meanwhile. Of
@@ -122,6 +130,13 @@ impl Found {
 }
 
 impl Stop {
+    /// Replays the batch `at`, in the hope that it has committed at `lsn` or before.
+    pub fn through(at: &Located, lsn: u64) -> Self {
+        let last_kept = at.record.commits.last().expect("a batch has a commit").clone();
+        let after = last_kept.position;
+        Self { lsn, is_inclusive: true, after, rest: Vec::new(), last_kept, first_omitted: None }
+    }
+
     fn within(
         at: &Located,
         before: &RecordedCommit,
@@ -135,7 +150,7 @@ impl Stop {
         let after = at.record.after;
         let last_kept = rest.last().cloned();
         let last_kept = last_kept.unwrap_or(RecordedCommit { position: after, ..before.clone() });
-        Self { lsn: at.lsn, after, rest, last_kept, first_omitted }
+        Self { lsn: at.lsn, is_inclusive: false, after, rest, last_kept, first_omitted }
     }
 }
 

@@ -21,6 +21,9 @@ use crate::storage::files;
 /// A write sets `mtime` and `ctime` together, though perhaps not from one reading of the clock.
 const SLACK_NANOS: i64 = 100_000_000;
 
+/// Begins the name of the file by which `eject` notes that it has checked a database. A seal leaves it out.
+pub const CHECKED_MARK_PREFIX: &str = "pgsql_tmp_interlock_checked_";
+
 /// Times are in nanoseconds since 1970.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Provenance {
@@ -70,11 +73,22 @@ impl Provenance {
 /// copy that has the same one holds every file as it was at that moment.
 pub fn seal(database: &Path) -> Result<String> {
     let mut digest = blake3::Hasher::new();
-    for (path, file) in list(database)?.iter().filter(|(_, file)| file.is_file()) {
+    for (path, file) in list(database)?.iter().filter(|it| it.1.is_file() && !is_mark(it.0)) {
         digest.update(path.as_os_str().as_bytes()).update(&[0]);
         digest.update(&file.len().to_le_bytes()).update(&mtime(file).to_le_bytes());
     }
     Ok(digest.finalize().to_string())
+}
+
+/// Removes those marks. Call it before the member runs PostgreSQL, for whose writes they must not vouch.
+pub fn remove_checked_marks(database: &Path) -> Result<()> {
+    let entries = fs::read_dir(database).on("read", database)?.flatten();
+    let mut marks = entries.filter(|it| is_mark(Path::new(&it.file_name())));
+    marks.try_for_each(|it| files::remove(&it.path()).and_then(|()| files::sync(database)))
+}
+
+fn is_mark(name: &Path) -> bool {
+    name.as_os_str().as_bytes().starts_with(CHECKED_MARK_PREFIX.as_bytes())
 }
 
 fn list(database: &Path) -> Result<BTreeMap<PathBuf, Metadata>> {

@@ -423,6 +423,7 @@ impl Supervisor {
         if member.replicator().is_ok() {
             member.enter(State::Draining, "asked to shut down");
             tokio::join!(hand_over(&member), member.gateway.drain(), warn_if_needed(&member));
+            crate::archive::archive_the_rest(&member).await;
         }
         member.gateway.detach();
         if let Some(replicator) = member.replace_replicator(None) {

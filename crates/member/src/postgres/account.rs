@@ -2,7 +2,9 @@
 
 use std::fs;
 use std::os::unix::fs::{MetadataExt, lchown};
+use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::process::Command;
 
 use nix::unistd::{Uid, User};
 
@@ -34,6 +36,14 @@ impl Account {
                  name one in postgres.user"
             ))),
         }
+    }
+
+    /// Has this user run the command.
+    pub fn running(self, mut command: Command) -> Command {
+        if let Self::Other { uid, gid } = self {
+            command.uid(uid).gid(gid);
+        }
+        command
     }
 
     /// Gives a tree to this user. The root goes last, so a tree whose root is theirs is done.

@@ -3,12 +3,14 @@
 mod account;
 pub mod carried;
 mod checkpoints;
+pub mod children;
 pub mod gaps;
 mod hangs;
 mod high_water;
 mod index_reach;
 mod installation;
 pub mod locales;
+pub mod manifest;
 mod offline;
 pub mod orphans;
 mod output;
@@ -19,13 +21,12 @@ mod server;
 pub(crate) mod settings;
 pub mod temporary_files;
 pub mod wal;
+pub mod wal_chain;
 pub mod wal_reader;
 mod watchdog;
 
-use std::os::fd::RawFd;
-use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 
 pub use account::Account;
@@ -41,6 +42,7 @@ pub use plain::PlainCluster;
 pub use server::{Server, is_ready};
 pub use watchdog::watch_for_hang;
 
+use self::children::bequeath;
 use crate::Config;
 use crate::error::{Context, Result, failed};
 use crate::lock_waits::LongWaits;
@@ -100,12 +102,14 @@ impl Postgres {
 
     /// One of PostgreSQL's programs, run as its user. It is sent `farewell` when the thread that
     /// spawns it ends, so spawn it only from a thread that stays as long as it should.
-    pub fn program(&self, name: &str, farewell: Signal) -> Command {
-        let mut command = self.as_caller(self.installation.bin_dir.join(name), farewell);
-        if let Account::Other { uid, gid } = self.dir.account() {
-            command.uid(uid).gid(gid);
-        }
-        command
+    fn program(&self, name: &str, farewell: Signal) -> Command {
+        let path = self.installation.bin_dir.join(name);
+        self.dir.account().running(children::program(&path, farewell, &self.dir.bequest()))
+    }
+
+    /// The same for a program that forks. `name` may be an absolute path.
+    pub fn forking_program(&self, name: impl AsRef<Path>) -> Command {
+        self.dir.account().running(self.forking_program_as_caller(name))
     }
 
     /// One of PostgreSQL's client programs, with the caller's terminal and environment.
@@ -117,25 +121,18 @@ impl Postgres {
         command
     }
 
-    /// A program that forks, run as the caller. A parent's death is signalled only to its child, so
-    /// that child is a shell, which ends the whole process group when it or the program ends.
-    pub fn forking_program_as_caller(&self, name: &str) -> Command {
-        let keeper = r#"trap 'kill -KILL 0' TERM; "$@" & wait $!; code=$?
-                        trap '' TERM; kill -TERM 0; exit $code"#;
-        let mut command = self.as_caller("/bin/sh".into(), Signal::SIGTERM);
-        command.args(["-c", keeper, name]).arg(self.installation.bin_dir.join(name));
-        command
-    }
-
-    fn as_caller(&self, program: PathBuf, farewell: Signal) -> Command {
-        child_program(&program, farewell, self.dir.doorway())
+    /// A program that forks, run as the caller.
+    pub fn forking_program_as_caller(&self, name: impl AsRef<Path>) -> Command {
+        children::forking_program(&self.installation.bin_dir.join(name), &self.dir.bequest())
     }
 
     /// The `postgres` program on the database under `name`, with the member's settings.
     pub fn server_program(&self, mode: &[&str], name: &str) -> Command {
         let conf = self.dir.shared_path(ETC).join("postgresql.conf");
-        // SIGQUIT is PostgreSQL's immediate shutdown, which takes its backends along.
-        let mut command = self.program("postgres", Signal::SIGQUIT);
+        // SIGQUIT is PostgreSQL's immediate shutdown, which takes its backends along. In single-user
+        // mode it would be a request to finish.
+        let farewell = if mode.contains(&"--single") { Signal::SIGKILL } else { Signal::SIGQUIT };
+        let mut command = self.program("postgres", farewell);
         command.args(mode).arg("-D").arg(self.dir.shared_path(name));
         command.arg("-c").arg(format!("config_file={}", conf.display()));
         // Not in the file, so that it holds for complaints about the file too.
@@ -171,38 +168,4 @@ impl Postgres {
         tokio::spawn(connection);
         Ok(client)
     }
-}
-
-/// A program that inherits `doorway`, and is sent `farewell` when the thread that spawns it ends.
-fn child_program(program: &std::path::Path, farewell: Signal, doorway: Option<RawFd>) -> Command {
-    let mut command = Command::new(program);
-    // PG* variables and the locale would make members differ.
-    let kept = ["PATH", "LD_LIBRARY_PATH", "LD_PRELOAD", "LOCPATH"];
-    command.env_clear().envs(std::env::vars_os().filter(|(n, _)| kept.iter().any(|k| n == k)));
-    // In a group of its own, so that Ctrl-C reaches the member alone, which then drains.
-    command.current_dir("/").process_group(0).stdin(Stdio::null());
-    if let Some(doorway) = doorway {
-        bequeath(&mut command, doorway);
-    }
-    let parent = nix::unistd::getpid();
-    let die_with_parent = move || {
-        // This runs after the change of user, which would have cleared the request.
-        nix::sys::prctl::set_pdeathsig(farewell)?;
-        if nix::unistd::getppid() == parent { Ok(()) } else { Err(nix::Error::ESRCH.into()) }
-    };
-    // SAFETY: the closure only makes system calls, so it is sound between fork and exec.
-    unsafe { command.pre_exec(die_with_parent) };
-    command
-}
-
-/// Leaves a descriptor open in the program, under the same number.
-fn bequeath(command: &mut Command, descriptor: RawFd) {
-    // SAFETY: the closure makes one system call, so it is sound between fork and exec. If the
-    // descriptor were closed by then, the call would merely fail.
-    unsafe {
-        command.pre_exec(move || match libc::fcntl(descriptor, libc::F_SETFD, 0) {
-            -1 => Err(std::io::Error::last_os_error()),
-            _ => Ok(()),
-        })
-    };
 }

@@ -6,14 +6,14 @@ use std::process::{Command, Stdio};
 use interlock_link::SYSTEM_ROLE;
 use nix::sys::signal::Signal;
 
-use super::Postgres;
+use super::{Postgres, manifest};
 use crate::error::{Context, Error, Result};
 use crate::storage::data_dir::INCOMING;
 
 impl Postgres {
     /// Makes an empty database that sorts as `locale` says. Flushing it is left to the caller.
     pub fn initdb(&self, locale: Option<&str>) -> Result<()> {
-        let mut command = self.program("initdb", Signal::SIGKILL);
+        let mut command = self.forking_program("initdb");
         command.arg("--pgdata").arg(self.dir.shared_path(INCOMING));
         command.args(["--username", SYSTEM_ROLE, "--auth=reject", "--no-sync", "--data-checksums"]);
         // Byte order is the one collation that no upgrade of a member's C library can change.
@@ -26,19 +26,12 @@ impl Postgres {
             "--lc-ctype",
             ctype,
         ]);
-        run_to_end(command.env("TZ", "UTC"), "").map(drop)
+        run_named("initdb", command.env("TZ", "UTC"), "").map(drop)
     }
 
     /// Compares a backup's files with its manifest, and reads the WAL that it needs.
     pub fn verify_backup(&self) -> Result<()> {
-        let mut command = self.program("pg_verifybackup", Signal::SIGKILL);
-        // These are not used, and so may have been edited, or added as some systems keep them apart.
-        for settings in ["postgresql.conf", "pg_hba.conf", "pg_ident.conf", "conf.d"] {
-            command.args(["--ignore", settings]);
-        }
-        // An import has added this to a standby's.
-        command.args(["--ignore", "recovery.signal"]);
-        run_to_end(command.arg("--quiet").arg(self.dir.shared_path(INCOMING)), "").map(drop)
+        manifest::verify(self.forking_program("pg_verifybackup"), &self.dir.shared_path(INCOMING))
     }
 
     /// Gives every page a checksum. The database must have been shut down cleanly.

@@ -2,15 +2,13 @@
 
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use nix::sys::signal::Signal;
 
 use super::installation::find_programs;
 use super::offline::selected_values;
-use super::{Account, child_program, major_of_database, run_to_end};
+use super::{Account, children, major_of_database, manifest, run_to_end};
 use crate::config::Postgres as PostgresConfig;
 use crate::error::{Context, Error, Result};
 use crate::storage::{data_dir, files};
@@ -35,6 +33,8 @@ pub struct PlainCluster {
     pub path: PathBuf,
     pub bin_dir: PathBuf,
     pub account: Account,
+    /// Whether WAL that has not been archived must be kept.
+    pub is_archiving: bool,
     /// PostgreSQL's user gets in by this descriptor, even if the directories above are closed. It is
     /// locked, for as long as any program that inherited it lives.
     root: File,
@@ -51,6 +51,7 @@ impl PlainCluster {
             path: path.canonicalize().on("resolve", path)?,
             bin_dir: find_programs(config, major)?,
             account: Account::find(config.user.as_deref())?,
+            is_archiving: false,
             root,
         })
     }
@@ -59,10 +60,14 @@ impl PlainCluster {
     /// flushed and shut down. A command ends at a semicolon and an empty line. Returns the values
     /// that it selected.
     pub fn run(&self, database: &str, script: &str) -> Result<Vec<String>> {
-        let mut command = self.program("postgres");
+        // SIGQUIT would be a request to finish in single-user mode.
+        let (program, root) = (self.bin_dir.join("postgres"), self.root.as_raw_fd());
+        let mut command =
+            self.account.running(children::program(&program, Signal::SIGKILL, &[root]));
         command.args(["--single", "-j", "-D", &self.shared_path()]);
         command.args(["-c", &format!("data_directory={}", self.shared_path())]);
         command.args(SCRIPT_SETTINGS.iter().flat_map(|setting| ["-c", setting]));
+        command.args(self.is_archiving.then_some("--archive_mode=on"));
         Ok(selected_values(&run_to_end(command.arg("--").arg(database), script)?))
     }
 
@@ -91,14 +96,14 @@ impl PlainCluster {
         format!("/proc/self/fd/{}", self.root.as_raw_fd())
     }
 
-    fn program(&self, name: &str) -> Command {
-        // SIGQUIT would be a request to finish in single-user mode.
-        let mut command =
-            child_program(&self.bin_dir.join(name), Signal::SIGKILL, Some(self.root.as_raw_fd()));
-        if let Account::Other { uid, gid } = self.account {
-            command.uid(uid).gid(gid);
-        }
-        command
+    /// Compares a backup's files with its manifest, and reads the WAL that it needs.
+    pub fn verify_backup(&self) -> Result<()> {
+        let program = self.bin_dir.join("pg_verifybackup");
+        let command = children::forking_program(&program, &[self.root.as_raw_fd()]);
+        manifest::verify(
+            self.account.running(command),
+            Path::new(&format!("{}/.", self.shared_path())),
+        )
     }
 }
 

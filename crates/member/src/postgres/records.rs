@@ -16,6 +16,7 @@ pub const HEADER_BYTES: usize = 24;
 const XLOG: u8 = 0;
 const XLOG_CHECKPOINT_SHUTDOWN: u8 = 0x00;
 const XLOG_SWITCH: u8 = 0x40;
+const XLOG_BACKUP_END: u8 = 0x50;
 const XLOG_IMAGE_FOR_HINT: u8 = 0xa0;
 const XACT: u8 = 1;
 const XACT_COMMIT: u8 = 0x00;
@@ -171,7 +172,7 @@ fn xids(bytes: &[u8]) -> impl Iterator<Item = u32> {
     bytes.chunks(4).map(|it| u32_at(it, 0))
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Record {
     header: Vec<u8>,
     /// Kept only for the kinds that are looked into.
@@ -203,6 +204,10 @@ impl Record {
 
     pub fn is_switch(&self) -> bool {
         (self.manager(), self.header[16] & 0xf0) == (XLOG, XLOG_SWITCH)
+    }
+
+    pub fn is_backup_end(&self) -> bool {
+        (self.manager(), self.header[16] & 0xf0) == (XLOG, XLOG_BACKUP_END)
     }
 
     /// The number of the relation's file that this record truncates, and how many pages it leaves.

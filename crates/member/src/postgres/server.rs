@@ -19,6 +19,7 @@ use super::output::{Cause, Output};
 use super::{HighWater, Postgres, bequeath, gaps};
 use crate::error::{Context, Result};
 use crate::integrity::inventory::{Keeper, open_pulse};
+use crate::integrity::provenance;
 use crate::storage::data_dir::{DataDir, PG, RUN};
 use crate::storage::files;
 
@@ -63,6 +64,7 @@ impl Server {
         files::remove(&dir.path(RUN).join(format!(".s.PGSQL.{}.lock", super::PORT)))?;
         // It would override the settings that the promises rest on.
         files::remove(&dir.path(PG).join("postgresql.auto.conf"))?;
+        provenance::remove_checked_marks(&dir.path(PG))?;
 
         let high_water = HighWater::begin(&postgres.high_water_file, &dir.path(PG))?;
         let keeper = Keeper::start(&dir.path(""))?;

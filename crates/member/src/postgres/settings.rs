@@ -98,6 +98,12 @@ const DEFAULTS: &[(&str, &str)] = &[
     ("max_locks_per_transaction", "256"),
 ];
 
+const FIRST_LINE: &str = "# Interlock's settings begin here.\n";
+const LAST_LINE: &str = "# Interlock's settings end here.\n";
+
+/// From this format on, each file of settings that a member writes has those two lines.
+const FORMAT_WITH_FRAMES: u32 = 11;
+
 /// The member's own connections beside the pools and the appliers, with a worker for each job.
 const SPARE_CONNECTIONS: usize = 64;
 
@@ -197,7 +203,18 @@ pub fn postgresql_conf(config: &Config, dir: &DataDir, installation: &Installati
 
     let mut text = "# Rewritten at each start. Use [postgres.settings] instead.\n".to_owned();
     text.extend(settings.iter().map(|(name, value)| line(name, value)));
-    text
+    framed(&text)
+}
+
+/// Puts a first and a last line around a file of settings, by which a copy shows whether it has all of it.
+pub fn framed(lines: &str) -> String {
+    format!("{FIRST_LINE}{lines}{LAST_LINE}")
+}
+
+/// Whether a file that a member has written for a database in this `format` lacks its end.
+pub fn is_cut_short(text: &str, format: Option<u32>) -> bool {
+    (text.starts_with(FIRST_LINE) || format >= Some(FORMAT_WITH_FRAMES))
+        && !text.contains(LAST_LINE)
 }
 
 /// The operator's own settings, by their names in lower case.

@@ -66,6 +66,25 @@ impl Tail {
     }
 }
 
+/// Whether this database's WAL still has the record with which a base backup ended at `lsn`.
+pub fn has_backup_end(database: &Path, lsn: u64) -> io::Result<bool> {
+    let control = Control::read(database).ok_or_else(|| io::Error::other("pg_control is torn"))?;
+    let Some(mut wal) = Wal::open(database, &Control { redo: lsn.saturating_sub(8), ..control })?
+    else {
+        return Ok(false);
+    };
+    wal.rewind_in_segment()?;
+    loop {
+        match wal.read_record()? {
+            Reading::Whole if wal.at >= lsn => {
+                return Ok(wal.at == lsn && wal.record.is_backup_end());
+            }
+            Reading::Whole | Reading::Overwritten => {}
+            Reading::Unreadable => return Ok(false),
+        }
+    }
+}
+
 /// How the reading of a record ended.
 pub enum Reading {
     Whole,

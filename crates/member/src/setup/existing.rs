@@ -4,23 +4,21 @@ use std::fs;
 use std::path::Path;
 
 use interlock_link::{SYSTEM_ROLE, locking_sql};
-use interlock_writeset::Position;
 
-use super::backup::UNFINISHED;
+use super::copy::{CheckedCopy, Proof, Purpose, Source, Workplace};
 use super::found::{Login, found_with};
 use super::source_settings::{AUTO_CONF, SourceSettings};
-use super::stopped_member::StoppedMember;
-use super::wholeness::{self, ACCEPTED, is_untouched_backup};
+use crate::Config;
 use crate::error::{Context, Error, Result};
 use crate::migrations::EXTENSION_SQL;
 use crate::postgres::carried::PORTABLE_TYPES;
+use crate::postgres::manifest::{ACCEPTED, MANIFEST};
 use crate::postgres::wal::CONTROL_FILE;
 use crate::postgres::{
     Installation, Postgres, locales, major_of_database, quote_literal, quote_name,
 };
 use crate::storage::data_dir::INCOMING;
 use crate::storage::{files, secret};
-use crate::{Config, migrations};
 
 const SURVEY: &str = include_str!("survey.sql");
 const REPLACED: &str = include_str!("replaced.sql");
@@ -59,7 +57,7 @@ const LOWER_OIDS: &str = "
 const RESTORE_OIDS: &str = "SELECT pg_temp.swap_next_oid(next) FROM pg_temp.former_oid";
 
 /// Whatever tied the copy to the server it came from.
-const TIES: [&str; 3] = ["standby.signal", AUTO_CONF, "backup_manifest"];
+const TIES: [&str; 3] = ["standby.signal", AUTO_CONF, MANIFEST];
 
 /// Nothing if a superuser can log in. Otherwise the one that `initdb` made or, in a group's backup,
 /// a name that is free.
@@ -100,71 +98,69 @@ pub fn found_on(
     source: &Path,
     locking: Option<bool>,
 ) -> Result<Report> {
-    let (member, word) = (StoppedMember::at(source), source.join(ACCEPTED));
-    let source = &member.as_ref().map_or_else(|| source.to_owned(), StoppedMember::database);
-    let refuse = |why: &str| refusal(source, why);
-    let state = server_state(source);
-    require_major(config, major_of_database(source), source)?;
-    let settings = SourceSettings::of_server(source);
-    obstacle_in_files(source, &settings).map_or(Ok(()), |why| Err(refuse(why)))?;
-    found_with(std::slice::from_ref(config), size, |postgres, dir| {
-        let incoming = dir.path(INCOMING);
+    let source = Source::at(source, Purpose::Found);
+    require_major(config, major_of_database(&source.database), &source.database)?;
+    let state = server_state(&source.database);
+    found_with(std::slice::from_ref(config), size, |postgres, _| {
+        let place = Incoming { postgres, database: &config.database, state };
+        adopt(config, postgres, CheckedCopy::check(&source, &place)?, locking)
+    })
+}
+
+/// A new member's directory `incoming`, which takes a copy of the source, so that this is only read.
+struct Incoming<'a> {
+    postgres: &'a Postgres,
+    database: &'a str,
+    /// The source's [`server_state`] from before it was first looked at.
+    state: [Option<Vec<u8>>; 2],
+}
+
+impl Workplace for Incoming<'_> {
+    fn receive(&self, source: &Path) -> Result<()> {
+        let incoming = self.postgres.dir.path(INCOMING);
         // Made afresh, so that all of it is given to PostgreSQL's user below.
         files::remove(&incoming)?;
         let copied = files::copy_tree(source, &incoming);
-        if server_state(source) != state {
-            return Err(refuse(
+        if server_state(source) != self.state {
+            return Err(refusal(
+                source,
                 "its server was started while it was copied; keep it shut down, or use pg_basebackup",
             ));
         }
         copied?;
         files::remove(&incoming.join("pg_replslot"))?;
         files::make_dir(&incoming.join("pg_replslot"), 0o700)?;
-        let is_standby = source.join("standby.signal").exists();
-        if is_standby {
+        if source.join("standby.signal").exists() {
             // A crash recovery would keep to one timeline, and so end where its primary last failed over.
             files::replace(&incoming.join("recovery.signal"), b"")?;
         }
         files::remove(&incoming.join(ACCEPTED))?;
-        dir.make_private(INCOMING)?;
-        if is_untouched_backup(&incoming) {
-            postgres.verify_backup().map_err(|why| refuse(&format!("it is damaged: {why}")))?;
-        }
-        adopt(config, postgres, source, locking, |format| {
-            let (doubts, settings) = match &member {
-                Some(member) => {
-                    let sql = "SELECT position FROM interlock.applied";
-                    let applied = postgres.run_script(&config.database, sql)?.pop();
-                    let applied = Position(applied.and_then(|it| it.parse().ok()).unwrap_or(0));
-                    (member.doubts(applied)?, member.settings())
-                }
-                None => (
-                    wholeness::doubts_of_database(source, format),
-                    if format.is_some() { SourceSettings::of_backup(source) } else { settings },
-                ),
-            };
-            let mut findings = wholeness::settle(&doubts, &word).map_err(|why| refuse(&why))?;
-            if is_standby {
-                findings.push("it is a standby's, and holds only what that had received".into());
-            }
-            Ok((settings, findings))
-        })
-    })
+        self.postgres.dir.make_private(INCOMING)
+    }
+
+    fn verify_manifest(&self) -> Result<()> {
+        self.postgres.verify_backup()
+    }
+
+    fn begin(&self, _: Proof) -> Result<()> {
+        let incoming = self.postgres.dir.path(INCOMING);
+        TIES.iter().try_for_each(|name| files::remove(&incoming.join(name)))
+    }
+
+    fn ask(&self, sql: &str) -> Result<Vec<String>> {
+        self.postgres.run_script(self.database, sql)
+    }
 }
 
-/// Makes the copy of `source` in `incoming` a new group's database. `examine` is told its format, if it was
-/// a group's before. It may refuse it, and otherwise gives its settings, and findings about it.
+/// Makes the copy in `incoming` a new group's database.
 pub(super) fn adopt(
     config: &Config,
     postgres: &Postgres,
-    source: &Path,
+    copy: CheckedCopy,
     locking: Option<bool>,
-    examine: impl FnOnce(Option<u32>) -> Result<(SourceSettings, Vec<Finding>)>,
 ) -> Result<Report> {
-    let refuse = |why: &str| refusal(source, why);
-    let incoming = postgres.dir.path(INCOMING);
-    TIES.iter().try_for_each(|name| files::remove(&incoming.join(name)))?;
-
+    let refuse = |why: &str| refusal(copy.name(), why);
+    let (format, settings) = (copy.format(), copy.settings());
     let run = |script: &str| postgres.run_script(&config.database, script);
     let survey = |script: &str| {
         let findings = run(script)?;
@@ -174,11 +170,7 @@ pub(super) fn adopt(
             false => Err(refuse(&format!("\n  {}", obstacles.join("\n  ")))),
         }
     };
-    let version = run(migrations::FORMAT_SQL)?.pop();
-    let format = version.as_deref().map(migrations::known_format).transpose();
-    let format = format.map_err(|why| refuse(&why.to_string()))?;
-    let (settings, of_source) = examine(format)?;
-    let mut findings = [survey(SURVEY)?, of_source].concat();
+    let mut findings = [&survey(SURVEY)?, copy.findings()].concat();
     settings.obstacle().map_or(Ok(()), |why| Err(refuse(&why)))?;
     // Our scripts need it, and its owner may have dropped it.
     let lacks_plpgsql = run("SELECT 1 FROM pg_language WHERE lanname = 'plpgsql'")?.is_empty();
@@ -189,7 +181,7 @@ pub(super) fn adopt(
     if let Some(is_on) = locking {
         run(&locking_sql(is_on))?;
     }
-    findings.extend(carry_settings(&settings, run)?);
+    findings.extend(carry_settings(settings, run)?);
     let superuser = ensure_superuser(run)?;
     let is_locking = !run(IS_LOCKING)?.is_empty();
     if run("SHOW wal_segment_size")? != ["16MB"] {
@@ -241,8 +233,8 @@ pub(super) fn require_major(config: &Config, major: Option<u32>, source: &Path) 
     Err(refusal(source, &why))
 }
 
-pub(super) fn refusal(source: &Path, why: &str) -> Error {
-    Error::Refused(format!("cannot found a group on \"{}\": {why}", source.display()))
+fn refusal(source: &Path, why: &str) -> Error {
+    Purpose::Found.refusal(source, why)
 }
 
 /// Refuses a data directory, which need not exist yet, that would be a part of its own source.
@@ -260,46 +252,6 @@ pub(super) fn require_outside(source: &Path, data_dir: &Path) -> Result<()> {
 /// Differs from the moment at which a server starts on the directory, and after it has stopped again.
 fn server_state(dir: &Path) -> [Option<Vec<u8>>; 2] {
     ["postmaster.pid", CONTROL_FILE].map(|name| fs::read(dir.join(name)).ok())
-}
-
-fn was_shut_down(dir: &Path) -> bool {
-    // As in `pg_control.h`: the place of `state`, and its values for a primary and a standby.
-    let (at, states) = (16, [1_u32, 2].map(u32::to_ne_bytes));
-    let control = fs::read(dir.join(CONTROL_FILE)).unwrap_or_default();
-    states.iter().any(|state| control.get(at..at + 4) == Some(state))
-}
-
-fn obstacle_in_files(source: &Path, settings: &SourceSettings) -> Option<&'static str> {
-    let has_entries = |name| fs::read_dir(source.join(name)).is_ok_and(|it| it.count() > 0);
-    // From this a recovery would make links to the source server's own files.
-    let has_tablespace_map =
-        fs::metadata(source.join("tablespace_map")).is_ok_and(|it| it.len() > 0);
-    let has_archive = settings.get("restore_command").is_some_and(|it| !it.is_empty());
-    if source.join(UNFINISHED).exists() {
-        Some("it is a backup that was not finished")
-    } else if !source.join("PG_VERSION").is_file() {
-        Some("it is neither a backup nor a PostgreSQL data directory")
-    } else if source.join("postmaster.pid").exists() {
-        Some("its server is running or has crashed; shut it down, or use pg_basebackup")
-    } else if source.join("recovery.signal").exists()
-        || source.join("standby.signal").exists() && has_archive
-    {
-        Some(
-            "it has yet to recover from an archive, and lacks the commits that are there; start \
-             PostgreSQL on it, promote it once it has recovered, and shut it down",
-        )
-    } else if has_entries("pg_tblspc") || has_tablespace_map {
-        Some("it has tablespaces, which a state transfer cannot carry")
-    } else if !was_shut_down(source) && !source.join("backup_label").exists() {
-        Some(
-            "it was not shut down cleanly and has no backup_label, so it may be torn; shut its server \
-             down in the fast mode, or take a new backup",
-        )
-    } else if has_entries("pg_twophase") {
-        Some("it has prepared transactions; commit them or roll them back")
-    } else {
-        None
-    }
 }
 
 /// Gives the database the server's settings that change what a statement means, and says what became of each.

@@ -1,6 +1,7 @@
 //! What an operator does to a machine before a member runs on it, or while it is stopped.
 
 mod backup;
+mod copy;
 mod disposable;
 mod eject;
 mod existing;
@@ -10,9 +11,7 @@ mod keys;
 mod recovery;
 mod restore;
 mod source_settings;
-mod stopped_member;
 mod unfinished;
-mod wholeness;
 
 use std::convert::Infallible;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};

@@ -12,13 +12,13 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio_postgres::types::PgLsn;
 
+use super::copy::CheckedCopy;
 use super::existing::{Report, adopt, require_major};
 use super::found::found_with;
-use super::source_settings::{AUTO_CONF, SourceSettings};
 use crate::Config;
 use crate::archive::{Archive, PgBackRest, RecordedCommit, RecoveryTarget, RestorePlan, time_of};
 use crate::error::{Context, Error, Result, failed};
-use crate::postgres::{Postgres, SYSTEM_OPTIONS, is_ready, run_to_end};
+use crate::postgres::{Postgres, SYSTEM_OPTIONS, is_ready, run_named};
 use crate::storage::data_dir::{DataDir, INCOMING, RUN};
 use crate::storage::files;
 
@@ -37,40 +37,23 @@ pub fn found_on_archive(
     target: RecoveryTarget,
     locking: Option<bool>,
 ) -> Result<Report> {
-    let plan = archive.plan(target, &config.database)?;
-    let RestorePlan { stanza, backup, stop } = &plan;
-    let source = Path::new(&stanza.name);
-    require_major(config, stanza.major(), source)?;
-    let position = stop.last_kept.position;
-    tracing::info!(stanza = %stanza.name, backup = %backup.label, %position, "restoring");
-    let mut report = found_with(std::slice::from_ref(config), size, |postgres, dir| {
-        let pgbackrest = PgBackRest::find(&archive.pgbackrest_config)?;
-        let mut restore = pgbackrest.beside(postgres, "restore", Some(&stanza.name));
-        restore.arg(format!("--pg1-path={}", dir.shared_path(INCOMING).display()));
-        restore.args([
-            format!("--set={}", backup.label),
-            format!("--target={}", PgLsn::from(stop.lsn)),
-        ]);
-        restore.args([
-            "--type=lsn",
-            "--target-exclusive",
-            "--target-action=promote",
-            "--target-timeline=current",
-        ]);
-        run_to_end(&mut restore, "")?;
-        tracing::info!("replaying the WAL");
-        recover(postgres, dir)?;
-        apply_rest(postgres, &config.database, &plan)?;
-        let (incoming, lines) = (dir.path(INCOMING), backup.settings());
-        let lack = lines.is_none().then(|| {
-            "its backup was not taken by a member, and lacks settings such as the time zone; add them \
-             under [postgres.settings] before the first start"
-                .to_owned()
-        });
-        files::replace(&incoming.join(AUTO_CONF), &lines.unwrap_or_default())?;
-        let settings = SourceSettings::of_backup(&incoming);
-        adopt(config, postgres, source, locking, |_| Ok((settings, Vec::from_iter(lack))))
+    let plans = archive.plans(target, &config.database)?;
+    require_major(config, plans[0].stanza.major(), Path::new(&plans[0].stanza.name))?;
+    let (plan, mut report) = found_with(std::slice::from_ref(config), size, |postgres, dir| {
+        for plan in &plans {
+            restore_backup(postgres, archive, plan)?;
+            tracing::info!("replaying the WAL");
+            recover(postgres, dir)?;
+            if apply_rest(postgres, &config.database, plan)? {
+                let copy = CheckedCopy::of_restore(postgres, &config.database, plan)?;
+                return Ok((plan, adopt(config, postgres, copy, locking)?));
+            }
+            files::remove(&dir.path(INCOMING))?;
+            dir.make_private(INCOMING)?;
+        }
+        Err(Error::Refused("the archive has no whole commit after its first backup".into()))
     })?;
+    let RestorePlan { stanza, backup, stop } = plan;
     let describe = |it: &RecordedCommit| format!("position {}, at {}", it.position, time_of(it));
     let kept = format!(
         "restored every commit up to {}, from backup {} of stanza {}",
@@ -83,6 +66,21 @@ pub fn found_on_archive(
         .map(|it| format!("the first commit left out is {}: {}", describe(it), it.summary()));
     report.findings.splice(..0, [kept].into_iter().chain(omitted));
     Ok(report)
+}
+
+/// Fills `incoming` with the plan's backup, set up to recover to its stop.
+fn restore_backup(postgres: &Postgres, archive: &Archive, plan: &RestorePlan) -> Result<()> {
+    let RestorePlan { stanza, backup, stop } = plan;
+    let position = stop.last_kept.position;
+    tracing::info!(stanza = %stanza.name, backup = %backup.label, %position, "restoring");
+    let pgbackrest = PgBackRest::find(&archive.pgbackrest_config)?;
+    let mut restore = pgbackrest.beside(postgres, "restore", Some(&stanza.name));
+    restore.arg(format!("--pg1-path={}", postgres.dir.shared_path(INCOMING).display()));
+    restore
+        .args([format!("--set={}", backup.label), format!("--target={}", PgLsn::from(stop.lsn))]);
+    restore.args(["--type=lsn", "--target-action=promote", "--target-timeline=current"]);
+    restore.args((!stop.is_inclusive).then_some("--target-exclusive"));
+    run_named("pgbackrest", &mut restore, "").map(drop)
 }
 
 /// Runs PostgreSQL on `incoming` until it has reached its target, and shuts it down.
@@ -114,11 +112,12 @@ fn recover(postgres: &Postgres, dir: &DataDir) -> Result<()> {
 }
 
 /// Applies the commits that shared a batch with the target, and checks the position before and after.
+/// Returns false if the WAL has turned out to end before the last batch committed.
 fn apply_rest(
     postgres: &Postgres,
     database: &str,
     RestorePlan { stop, .. }: &RestorePlan,
-) -> Result<()> {
+) -> Result<bool> {
     let changes = stop.rest.iter().filter_map(|commit| match &commit.content {
         CommitContent::Changes(changes) => Some((Changes(changes), Phase::Early)),
         CommitContent::Summary(_) => None,
@@ -134,7 +133,13 @@ fn apply_rest(
     );
     let values = postgres.run_script_with(SYSTEM_OPTIONS, database, &script)?;
     match values.first() == Some(&after.to_string()) && values.last() == Some(&upto.to_string()) {
-        true => Ok(()),
+        true => Ok(true),
+        false
+            if stop.is_inclusive
+                && values.last().is_some_and(|it| it.parse().is_ok_and(|it: u64| it < upto.0)) =>
+        {
+            Ok(false)
+        }
         false => Err(Error::Failed(format!(
             "recovery gave positions {values:?}, not {after} and {upto}"
         ))),

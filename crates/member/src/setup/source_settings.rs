@@ -234,7 +234,7 @@ fn settings_files(dir: &Path) -> io::Result<BTreeSet<PathBuf>> {
 
 /// Writes those of the member's own settings into its backup that a restore must carry over.
 pub fn note_in_backup(config: &Config, backup: &Path) -> Result<()> {
-    files::replace(&backup.join(AUTO_CONF), carried::lines_of(config).as_bytes())
+    files::replace(&backup.join(AUTO_CONF), settings::framed(&carried::lines_of(config)).as_bytes())
 }
 
 /// The settings on the server's last command line.

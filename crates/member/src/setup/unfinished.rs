@@ -5,13 +5,17 @@
 
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use super::invitation::CREDENTIALS;
 use super::keys::AUTHORITY_KEY;
 use crate::Config;
 use crate::error::{Context, Error, Result};
-use crate::storage::data_dir::DataDir;
+use crate::storage::data_dir::{DataDir, lock_within};
 use crate::storage::files;
+
+/// The programs of a command that was interrupted are killed, but one may be stuck on a slow disk.
+const STRAGGLER_WAIT_MAX: Duration = Duration::from_secs(30);
 
 pub(super) struct Unfinished<'a> {
     settings: &'a Path,
@@ -48,6 +52,7 @@ impl<'a> Unfinished<'a> {
                 && let Ok(config) = Config::load(&draft)
                 && DataDir::visit(&config).is_ok_and(|dir| dir.is_own_and_unused())
             {
+                drop(lock_within(&config.data_dir, STRAGGLER_WAIT_MAX)?);
                 DataDir::reserve(&config)?.empty()?;
             }
             for name in CREDENTIALS.into_iter().chain(is_founder.then_some(AUTHORITY_KEY)) {

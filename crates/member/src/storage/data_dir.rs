@@ -34,7 +34,7 @@ use crate::integrity::provenance::{self, Provenance};
 use crate::postgres::Account;
 
 pub const LABEL: &str = "member.toml";
-const EJECTED: &str = "ejected";
+pub const EJECTED: &str = "ejected";
 pub const PG: &str = "pg";
 pub const INCOMING: &str = "incoming";
 pub const LOG: &str = "log";
@@ -95,13 +95,15 @@ pub struct DataDir {
     account: Account,
     /// The open root, if PostgreSQL must reach it through this descriptor.
     doorway: Option<File>,
-    _lock: Option<File>,
+    lock: Option<File>,
+    /// Whether the programs that work here hold the lock too.
+    shares_lock: bool,
 }
 
 impl DataDir {
-    /// Takes the directory for this process alone, and makes whatever it lacks.
+    /// Takes the directory for a command, until the last of its programs has ended, and makes whatever it lacks.
     pub fn claim(config: &Config) -> Result<Self> {
-        let dir = Self::reserve(config)?;
+        let dir = Self { shares_lock: true, ..Self::reserve(config)? };
         dir.prepare().map(|()| dir)
     }
 
@@ -110,7 +112,7 @@ impl DataDir {
         let path = &config.data_dir;
         fs::create_dir_all(path).on("create the data directory", path)?;
         let lock = lock(path)?;
-        Ok(Self { _lock: Some(lock), ..Self::visit(config)? })
+        Ok(Self { lock: Some(lock), ..Self::visit(config)? })
     }
 
     /// Checks that the directory is this member's or empty, and makes whatever it lacks.
@@ -179,7 +181,16 @@ impl DataDir {
                 .is_some_and(|text| text.len() <= DIRECT_PATH_BYTES_MAX && text.chars().all(plain));
         let doorway = (!direct).then(|| File::open(&root)).transpose().on("open", &root)?;
         let (group, log_dir) = (config.group.clone(), config.log_dir.clone());
-        Ok(Self { root, log_dir, group, id: config.id, account, doorway, _lock: None })
+        Ok(Self {
+            root,
+            log_dir,
+            group,
+            id: config.id,
+            account,
+            doorway,
+            lock: None,
+            shares_lock: false,
+        })
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -198,6 +209,12 @@ impl DataDir {
 
     pub fn doorway(&self) -> Option<RawFd> {
         self.doorway.as_ref().map(File::as_raw_fd)
+    }
+
+    /// The descriptors that each program which works here inherits.
+    pub fn bequest(&self) -> Vec<RawFd> {
+        let lock = self.lock.as_ref().filter(|_| self.shares_lock);
+        self.doorway.iter().chain(lock).map(File::as_raw_fd).collect()
     }
 
     pub fn account(&self) -> Account {
@@ -413,15 +430,21 @@ fn retention_within(volume_bytes: u64, wanted_bytes: u64) -> u64 {
 
 /// Locks a directory, for as long as the file stays open.
 pub fn lock(path: &Path) -> Result<File> {
+    lock_within(path, LOCK_WAIT_MAX)
+}
+
+/// The same, with more patience.
+pub fn lock_within(path: &Path, wait_max: Duration) -> Result<File> {
     let file = File::open(path).on("open the data directory", path)?;
     let started = Instant::now();
     loop {
         match file.try_lock() {
             Ok(()) => return Ok(file),
             Err(TryLockError::Error(error)) => return Err(error).on("lock", path),
-            Err(TryLockError::WouldBlock) if started.elapsed() > LOCK_WAIT_MAX => {
+            Err(TryLockError::WouldBlock) if started.elapsed() > wait_max => {
                 return Err(Error::Refused(format!(
-                    "cannot use the data directory \"{}\": another member is running in it",
+                    "cannot use the data directory \"{}\": another member is running in it, \
+                     or a program of another command",
                     path.display()
                 )));
             }

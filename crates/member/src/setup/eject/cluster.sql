@@ -1,11 +1,4 @@
 -- Removes Interlock from the catalogs that all databases share. It can be run again.
---
--- An optimistic transaction is REPEATABLE READ, and its program may rely on that.
-UPDATE pg_db_role_setting
-SET setconfig = setconfig || 'default_transaction_isolation=repeatable read'::text
-WHERE EXISTS (SELECT FROM unnest(setconfig) it WHERE it ~* '^interlock\.optimistic=(on|t|y|1)')
-    AND NOT EXISTS (SELECT FROM unnest(setconfig) it WHERE it ~* '^default_transaction_isolation=');
-
 UPDATE pg_db_role_setting SET setconfig = ARRAY(SELECT it FROM unnest(setconfig) it WHERE it !~* '^interlock\.');
 
 DELETE FROM pg_db_role_setting WHERE setconfig = '{}';

@@ -6,7 +6,9 @@ use nix::unistd::User;
 
 use crate::Config;
 use crate::error::{Context, Result};
+use crate::postgres::manifest::{ACCEPTED, MANIFEST};
 use crate::postgres::{PlainCluster, settings};
+use crate::setup::source_settings::AUTO_CONF;
 use crate::storage::files;
 
 const SETTINGS: &str = "\
@@ -21,12 +23,25 @@ max_locks_per_transaction = 256
 ";
 
 /// What a member or a backup leaves in a data directory besides PostgreSQL's own files, by the start of the name.
-const LEFTOVERS: [&str; 3] = ["backup_manifest", "postmaster.opts", "pgsql_tmp"];
+const LEFTOVERS: [&str; 4] = [MANIFEST, ACCEPTED, "postmaster.opts", "pgsql_tmp"];
 
 /// Writes settings under which the owner of the files gets in as `superuser`, and everyone else by
 /// their password. A backup has no `config`, and keeps what it has noted in `postgresql.auto.conf`.
-pub fn write(cluster: &PlainCluster, config: Option<&Config>, superuser: &str) -> Result<()> {
-    let own = config.map(settings::overrides).unwrap_or_default();
+pub fn write(
+    cluster: &PlainCluster,
+    config: Option<&Config>,
+    database: &str,
+    superuser: &str,
+) -> Result<()> {
+    let mut own = config.map(settings::overrides).unwrap_or_default();
+    // A member supplies this by itself.
+    if !cluster.run(database, "SELECT 1 FROM pg_extension WHERE extname = 'pg_cron'")?.is_empty() {
+        own.entry("cron.database_name".into()).or_insert_with(|| database.into());
+    }
+    let noted = std::fs::read(cluster.path.join(AUTO_CONF)).unwrap_or_default();
+    let noted = String::from_utf8_lossy(&noted);
+    let is_ours = |line: &&str| line.starts_with("interlock.") || line.starts_with("# Interlock");
+    let noted = String::from_iter(noted.split_inclusive('\n').filter(|line| !is_ours(line)));
     let own = own.iter().filter(|(name, _)| !name.starts_with("interlock."));
     let own: String = own.map(|(name, value)| settings::line(name, value)).collect();
     let conf = SETTINGS.to_owned() + &own;
@@ -41,8 +56,8 @@ pub fn write(cluster: &PlainCluster, config: Option<&Config>, superuser: &str) -
          local replication \"{superuser}\" peer map=owner\n"
     );
     let ident = format!("owner \"{owner}\" \"{superuser}\"\n");
-    for (name, text) in [("postgresql.conf", conf), ("pg_hba.conf", hba), ("pg_ident.conf", ident)]
-    {
+    let names = ["postgresql.conf", AUTO_CONF, "pg_hba.conf", "pg_ident.conf"];
+    for (name, text) in names.into_iter().zip([conf, noted, hba, ident]) {
         let path = cluster.path.join(name);
         files::replace(&path, text.as_bytes())?;
         cluster.account.give(&path)?;

@@ -1,20 +1,22 @@
 //! Turns the database of a stopped member, or a backup, into a plain PostgreSQL's, where it lies.
 //!
-//! Nothing is changed until all checks have passed. Each database then changes in one transaction, and
+//! No catalog is changed until all checks have passed. Each database then changes in one transaction, and
 //! every step can be repeated, so an interrupted run is finished by the next.
 
 mod conf;
+mod in_place;
 
 use std::path::{Path, PathBuf};
 
 use interlock_writeset::Position;
 
+use self::in_place::InPlace;
+use super::copy::{CheckedCopy, Mark, Purpose, Source, UNFINISHED_EJECT};
 use crate::Config;
 use crate::config::Postgres as PostgresConfig;
 use crate::error::{Context, Error, Result, failed};
-use crate::lifecycle::wiring;
-use crate::postgres::{PlainCluster, Server, gaps, quote_literal};
-use crate::storage::data_dir::{CERTIFIER, DataDir, LABEL, LOG, PG};
+use crate::postgres::{PlainCluster, Server, gaps, quote_literal, settings};
+use crate::storage::data_dir::{DataDir, LABEL, PG};
 use crate::storage::files;
 
 const ORIGINALS: &str = include_str!("originals.sql");
@@ -24,12 +26,9 @@ const DATABASE: &str = concat!(
     include_str!("../../../../extension/sql/98-existing.sql"),
     include_str!("database.sql"),
 );
+const LEVELS: &str = include_str!("levels.sql");
 const CLUSTER: &str = include_str!("cluster.sql");
 const NOTES: &str = include_str!("notes.sql");
-
-/// Lies in the data directory from the first change to the last. It holds the position, and
-/// the name of the group's database.
-const UNFINISHED: &str = "interlock_eject";
 
 /// Where the rows of `interlock.voided` are kept, since they may be the only copy.
 const VOIDED: &str = "interlock_voided.csv";
@@ -37,7 +36,7 @@ const VOIDED: &str = "interlock_voided.csv";
 /// What the operator is willing to give up.
 #[derive(Clone, Copy, Default)]
 pub struct EjectOptions {
-    /// Commits that are only in the member's log.
+    /// Whatever a copy lacks that cannot be shown to be whole, such as commits that are only in the log.
     pub accept_loss: bool,
     /// Users' objects that depend on those in the schema `interlock`.
     pub cascade: bool,
@@ -60,35 +59,16 @@ pub struct Ejected {
 pub fn eject_member(config: &Config, options: EjectOptions) -> Result<Ejected> {
     let dir = DataDir::reserve(config)?;
     drop(block_on(Server::clear_leftovers(&dir))??);
-    let cluster = PlainCluster::open(&dir.path(PG), &config.postgres)?;
+    let mut cluster = PlainCluster::open(&dir.path(PG), &config.postgres)?;
+    // The member may run again after a refusal, and then archives what was waiting.
+    let own_mode = settings::overrides(config).remove("archive_mode");
+    cluster.is_archiving = config.archive.is_some() || own_mode.is_some();
     if !dir.is_ejected() {
         dir.prepare()?;
-        let is_sealed = dir.database_is_sealed()?;
-        if !is_sealed && !options.accept_loss {
-            return Err(Error::Refused(
-                "cannot eject a database that was not shut down, since only the member can check it; \
-                 start the member and stop it once it is online, or repeat this with --accept-loss"
-                    .into(),
-            ));
-        }
-        files::remove(&cluster.path.join("postmaster.pid"))?;
-        dir.make_private(PG)?;
-        // What the rehearsal writes counts as the member's own, so a refusal costs it nothing.
-        if is_sealed {
-            dir.accept_database()?;
-        }
-        let position =
-            cluster.databases_with_extension().and_then(|all| rehearse(&cluster, &all, options));
-        if is_sealed {
-            dir.seal_database()?;
-        }
-        let position = position?;
-        if !options.accept_loss {
-            require_applied(config, &dir, position)?;
-        }
-        dir.mark_ejected()?;
+    } else if !Mark::is_ejecting(&cluster.path) {
+        return Err(plain_already(&cluster));
     }
-    eject(&cluster, Some(config), options)
+    check_and_eject(&dir.path(""), &InPlace::new(&cluster, Some(&dir)), Some(config), options)
 }
 
 /// Ejects a copy that `interlock backup` or another tool for base backups has made.
@@ -106,40 +86,61 @@ pub fn eject_backup(
     if ["standby.signal", "recovery.signal"].iter().any(|name| path.join(name).exists()) {
         return refuse("it is set up for recovery; let PostgreSQL finish that, and shut it down");
     }
-    files::make_dir(path, 0o700)?;
-    cluster.account.give(path)?;
-    eject(&cluster, None, options)
+    check_and_eject(&cluster.path, &InPlace::new(&cluster, None), None, options)
 }
 
-fn eject(
-    cluster: &PlainCluster,
+fn check_and_eject(
+    path: &Path,
+    place: &InPlace,
     config: Option<&Config>,
     options: EjectOptions,
 ) -> Result<Ejected> {
-    let unfinished = cluster.path.join(UNFINISHED);
-    let databases = cluster.databases_with_extension()?;
+    let source = Source::at(path, Purpose::Eject { accept_loss: options.accept_loss });
+    let copy = CheckedCopy::check(&source, place);
+    copy.and_then(|copy| eject(&copy, place, config, options)).inspect_err(|_| {
+        if let Err(error) = place.give_back() {
+            tracing::warn!("{error}; until this command is repeated, no other takes this copy");
+        }
+    })
+}
+
+fn plain_already(cluster: &PlainCluster) -> Error {
+    Error::Refused(format!("\"{}\" is a plain PostgreSQL's already", cluster.path.display()))
+}
+
+fn eject(
+    copy: &CheckedCopy,
+    place: &InPlace,
+    config: Option<&Config>,
+    options: EjectOptions,
+) -> Result<Ejected> {
+    let (cluster, databases) = (place.cluster, place.databases()?);
+    let unfinished = cluster.path.join(UNFINISHED_EJECT);
+    let script = database_script(cluster, options)?;
+    // The levels follow from settings that go afterwards, so they change with the group's database, once.
+    let level = |name| quote_literal(copy.settings().get(name).unwrap_or("off"));
+    let levels = LEVELS.replace("{optimistic}", &level("interlock.optimistic"));
+    let with_levels = levels.replace("{locking}", &level("interlock.locking")) + &script;
     if let Some(database) = databases.first().filter(|_| !unfinished.exists()) {
-        let position = rehearse(cluster, &databases, options)?;
+        let position = rehearse(cluster, databases, &with_levels, options)?;
+        place.member.iter().try_for_each(|dir| dir.mark_ejected())?;
         files::replace(&unfinished, format!("{position} {database}").as_bytes())?;
     }
     let record = std::fs::read_to_string(&unfinished).unwrap_or_default();
     let record = record.split_once(' ').and_then(|(at, name)| Some((at.parse().ok()?, name)));
-    let Some((position, database)) = record else {
-        let path = cluster.path.display();
-        return Err(Error::Refused(format!("\"{path}\" is a plain PostgreSQL's already")));
-    };
-    for database in &databases {
-        save_voided(cluster, database)?;
-        transact(cluster, database, &database_script(cluster, options)?, "COMMIT")?;
+    let (position, database) = record.ok_or_else(|| plain_already(cluster))?;
+    for name in databases {
+        save_voided(cluster, name)?;
+        transact(cluster, name, if name == database { &with_levels } else { &script }, "COMMIT")?;
     }
     transact(cluster, database, CLUSTER, "COMMIT")?;
 
     let superuser = cluster.value(database, "SELECT rolname FROM pg_authid WHERE oid = 10")?;
-    let mut notes = cluster.run(database, NOTES)?;
+    let mut notes = [copy.findings(), &cluster.run(database, NOTES)?].concat();
     if cluster.path.join(VOIDED).exists() {
         notes.push(format!("the commits that were voided are in the file {VOIDED}"));
     }
-    conf::write(cluster, config, &superuser)?;
+    conf::write(cluster, config, database, &superuser)?;
     files::remove(&unfinished)?;
     files::sync(&cluster.path)?;
     let (directory, bin_dir) = (cluster.path.clone(), cluster.bin_dir.clone());
@@ -176,6 +177,7 @@ fn transact(cluster: &PlainCluster, database: &str, script: &str, end: &str) -> 
 fn rehearse(
     cluster: &PlainCluster,
     databases: &[String],
+    script: &str,
     options: EjectOptions,
 ) -> Result<Position> {
     // Plain PostgreSQL would use such a page.
@@ -186,12 +188,9 @@ fn rehearse(
         )));
     }
     for database in databases {
-        let script = database_script(cluster, options)?;
-        transact(cluster, database, &script, "ROLLBACK").map_err(name_dependents)?;
+        transact(cluster, database, script, "ROLLBACK").map_err(name_dependents)?;
     }
-    let first =
-        databases.first().ok_or(Error::Refused("Interlock is not installed there".into()))?;
-    let position = cluster.value(first, "SELECT position FROM interlock.applied")?;
+    let position = cluster.value(&databases[0], "SELECT position FROM interlock.applied")?;
     position.parse().map(Position).map_err(failed("read the position"))
 }
 
@@ -206,22 +205,6 @@ fn name_dependents(error: Error) -> Error {
         "cannot eject while other objects use Interlock's; repeat this with --cascade to drop them:\n  {}",
         lines.collect::<Vec<_>>().join("\n  ")
     ))
-}
-
-fn require_applied(config: &Config, dir: &DataDir, position: Position) -> Result<()> {
-    let (checkpoints, log) = (dir.path(CERTIFIER), dir.path(LOG));
-    let group = wiring::group_id(config).0;
-    let count = interlock_replicator::count_unapplied(&checkpoints, &log, group, position);
-    let problem = match block_on(count)? {
-        Ok(0) => return Ok(()),
-        Ok(count) => format!("its log holds {count} commits that its database lacks"),
-        Err(failure) => format!("its log may hold commits that its database lacks ({failure})"),
-    };
-    Err(Error::Refused(format!(
-        "cannot eject this member, because {problem}. Stop all writes, start the member, and stop \
-         it once it is online; if its group is gone, run `interlock recover` first. To do without \
-         those commits, repeat this with --accept-loss"
-    )))
 }
 
 fn block_on<T>(future: impl Future<Output = T>) -> Result<T> {
