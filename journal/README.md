@@ -172,6 +172,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 ## Versions and upgrades
 
 - [format-versions](format-versions.md): one number for all formats, migrations at the start, and testing them without the old build.
+- [format-11](format-11.md): how a new group reaches the newest format.
 - [rolling-upgrades](rolling-upgrades.md): raising the format by a command in the log.
 - [postgres-versions](postgres-versions.md): one executable for PostgreSQL 15 to 18, and what compiled there and was wrong.
 - [generated-declarations](generated-declarations.md): taking PostgreSQL's symbols from its headers.
