@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
@@ -27,7 +27,12 @@ pub fn connector(url: &mut Url, tls_root: Option<&Path>) -> Result<MakeRustlsCon
     let verifies = ["verify-ca", "verify-full"].contains(&&*mode);
     url.set("sslmode", if verifies { "require" } else { &mode });
     let root = url.take("sslrootcert").map(PathBuf::from).or(tls_root.map(Path::to_owned));
+    // At `prefer`, libpq would go on without TLS if that file did not vouch for the server.
+    let root = root.or_else(|| in_home("root.crt").filter(|_| verifies || mode == "require"));
     ensure!(root.is_some() || !verifies, "sslmode={mode} needs sslrootcert, or --tls-root");
+    if let Some(path) = in_home("root.crl").filter(|_| root.is_some() && mode != "disable") {
+        bail!("cannot check a certificate against the revocation list {path:?}");
+    }
     let mut roots = None;
     if let Some(path) = root.filter(|_| mode != "disable") {
         roots.insert(RootCertStore::empty()).add_parsable_certificates(certificates(&path)?);
@@ -49,6 +54,11 @@ pub fn connector(url: &mut Url, tls_root: Option<&Path>) -> Result<MakeRustlsCon
         }
         None => builder.with_no_client_auth(),
     }))
+}
+
+/// One of the files that libpq reads unasked, if it is there.
+fn in_home(name: &str) -> Option<PathBuf> {
+    Some(std::env::home_dir()?.join(".postgresql").join(name)).filter(|it| it.exists())
 }
 
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {

@@ -7,7 +7,8 @@ use tokio_postgres::Client;
 
 use crate::destination::{Destination, Statement};
 
-/// For each, a statement that drops it, and those that make it again. Foreign keys are not checked anyway.
+/// For each, a statement that drops it, and those that make it again. Parents come first, since a child
+/// that has one of its own can lose it only then, and must get it back before. Foreign keys are not checked anyway.
 const NOT_VALID: &str = "
     SELECT format('ALTER %s %s DROP CONSTRAINT %I', kind, owner, conname),
         format('ALTER %s %s ADD CONSTRAINT %I %s; COMMENT ON CONSTRAINT %3$I ON %5$s %2$s IS %6$L',
@@ -15,7 +16,10 @@ const NOT_VALID: &str = "
     FROM pg_constraint c, LATERAL (
         SELECT 'TABLE', conrelid::regclass::text WHERE conrelid <> 0
         UNION ALL SELECT 'DOMAIN', contypid::regtype::text WHERE contypid <> 0) _(kind, owner)
-    WHERE NOT convalidated AND contype IN ('c', 'n') AND coninhcount = 0";
+    WHERE NOT convalidated AND contype IN ('c', 'n') AND conislocal
+    ORDER BY (WITH RECURSIVE above(id) AS (
+                  SELECT conrelid UNION SELECT inhparent FROM above JOIN pg_inherits ON inhrelid = id)
+              SELECT count(*) FROM above)";
 
 /// Statements that drop them, and note in the same commit how to make them again.
 pub async fn set_aside(old: &Client, destination: &mut Destination) -> Result<Vec<Statement>> {

@@ -3,21 +3,26 @@
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join;
 use postgres_protocol::escape::escape_literal;
-use tokio_postgres::Client;
+use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::connect::Server;
 use crate::copy::Table;
 use crate::destination::{Destination, Statement, Work};
 use crate::follow::{self, Until};
 use crate::replication::begin_at_new_slot;
+use crate::stray_writes;
 
 /// How many rows there are, and a sum of their hashes, which does not depend on their order.
-async fn digest(client: &Client, columns: &str, rows: &str) -> Result<(i64, Option<String>)> {
+async fn digest(client: &Client, columns: &str, rows: &str) -> Result<[Option<String>; 2]> {
     let hash = format!("encode(sha256(convert_to(ROW({columns})::text, 'UTF8')), 'hex')");
-    let sql =
-        format!("SELECT count(*), sum(('x' || left({hash}, 16))::bit(64)::int8)::text FROM {rows}");
-    let row = client.query_one(&sql, &[]).await?;
-    Ok((row.get(0), row.get(1)))
+    let sql = format!(
+        "SET LOCAL timezone = UTC; SELECT count(*), sum(('x' || left({hash}, 16))::bit(64)::int8) FROM {rows}"
+    );
+    let digest = client.simple_query(&sql).await?.into_iter().find_map(|it| match it {
+        SimpleQueryMessage::Row(row) => Some([0, 1].map(|at| row.get(at).map(Into::into))),
+        _ => None,
+    });
+    digest.context("an aggregate gave no row")
 }
 
 /// Compares while the old server is written: the group stays at one of its snapshots meanwhile.
@@ -28,6 +33,7 @@ pub async fn under_load(
     destination: &mut Destination,
 ) -> Result<()> {
     note("NULL", destination).await?;
+    stray_writes::watch(tables, destination).await?;
     let reader = old.connect().await?;
     let slot = format!("interlock_compare_{:x} TEMPORARY", rand::random::<u64>());
     let lsn = begin_at_new_slot(old, &slot, &reader).await?;
@@ -37,7 +43,9 @@ pub async fn under_load(
     rows(&reader, tables.iter(), destination).await?;
     let sources = Vec::from_iter(sources.iter().map(|it| escape_literal(it)));
     note(&format!("ARRAY[{}]", sources.join(", ")), destination).await?;
-    println!("The rows agree, and --finish will not compare them again.");
+    println!(
+        "The rows agree, and --finish will compare only the tables that are changed in other ways."
+    );
     Ok(())
 }
 
@@ -62,35 +70,45 @@ async fn note(compared: &str, destination: &mut Destination) -> Result<()> {
     destination.commit(Work::Statements(&[Statement::new(sql)]), destination.stage).await
 }
 
-/// Compares the tables that [`under_load`] has not, since they were copied.
+/// Compares the tables for which [`under_load`] does not speak.
 pub async fn the_rest(old: &Client, tables: &[Table], destination: &mut Destination) -> Result<()> {
     let sql = "SELECT coalesce(compared, '{}') FROM interlock_move.progress";
     let compared: Vec<String> =
         destination.repeatably(async |group| Ok(group.query_one(sql, &[]).await?.get(0))).await?;
+    let untouched = stray_writes::untouched(tables, destination).await?;
     let sources = tables.iter().zip(sources(old, tables).await?);
-    rows(old, sources.filter(|it| !compared.contains(&it.1)).map(|it| it.0), destination).await
+    let rest =
+        sources.filter(|(it, source)| !(compared.contains(source) && untouched.contains(&it.name)));
+    rows(old, rest.map(|it| it.0), destination).await
 }
 
 /// The group must have exactly the commits that `old` sees.
-async fn rows(
+pub async fn rows(
     old: &Client,
     tables: impl Iterator<Item = &Table>,
     destination: &mut Destination,
 ) -> Result<()> {
     let mut differences = String::new();
-    for Table { name, alone, columns, filter } in tables {
-        let published = format!("{alone} WHERE {filter}");
-        let moved = destination.at_length(async |group| {
-            // The group may have partitioned a table that the old server has not.
-            let sql = "SELECT FROM pg_class WHERE oid = $1::text::regclass AND relkind = 'p'";
-            let only = if group.execute(sql, &[name]).await? == 0 { "ONLY" } else { "" };
-            digest(group, columns, &format!("{only} {name}")).await
-        });
+    for Table { name, alone, columns, generated, filter } in tables {
+        // The group may have partitioned a table that the old server has not, or lack a generated column.
+        let sql = "SELECT CASE relkind WHEN 'p' THEN '' ELSE 'ONLY' END,
+                       (SELECT coalesce(string_agg(', ' || quote_ident(attname), '' ORDER BY attnum), '')
+                        FROM pg_attribute WHERE attrelid = oid AND attname::text = ANY ($2))
+                   FROM pg_class WHERE oid = $1::text::regclass";
+        let layout = destination
+            .repeatably(async |group| Ok(group.query_one(sql, &[name, generated]).await?));
+        let layout = layout.await.with_context(|| format!("could not compare {name}"))?;
+        let (only, generated): (&str, &str) = (layout.get(0), layout.get(1));
+        let (columns, published) =
+            (&format!("{columns}{generated}"), format!("{alone} WHERE {filter}"));
+        let moved = destination
+            .at_length(async |group| digest(group, columns, &format!("{only} {name}")).await);
         let both = try_join(digest(old, columns, &published), moved).await;
         let (there, here) = both.with_context(|| format!("could not compare {name}"))?;
-        if there.0 != here.0 {
-            differences +=
-                &format!("\n  {name} has {} rows there, and {} in the group", there.0, here.0);
+        if let ([Some(there), _], [Some(here), _]) = (&there, &here)
+            && there != here
+        {
+            differences += &format!("\n  {name} has {there} rows there, and {here} in the group");
         } else if there != here {
             differences += &format!("\n  {name} has other values in the group");
         }

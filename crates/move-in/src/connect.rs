@@ -24,10 +24,27 @@ pub const NO_TIMEOUTS: &str = "SELECT count(set_config(name, '0', false)) FROM p
 const IGNORED: [&str; 4] =
     ["client_encoding", "fallback_application_name", "sslcompression", "sslsni"];
 
-/// Variables that stand in for what a URL does not say.
-const VARIABLES: [(&str, &str); 4] = [
+/// Variables that stand in for what a URL does not say. One whose keyword is unknown here is refused as that is,
+/// so that nothing is accepted which libpq would refuse.
+const VARIABLES: [(&str, &str); 20] = [
+    ("PGHOST", "host"),
+    ("PGHOSTADDR", "hostaddr"),
+    ("PGPORT", "port"),
+    ("PGDATABASE", "dbname"),
     ("PGUSER", "user"),
     ("PGPASSWORD", "password"),
+    ("PGSERVICE", "service"),
+    ("PGCHANNELBINDING", "channel_binding"),
+    ("PGGSSENCMODE", "gssencmode"),
+    ("PGREQUIREAUTH", "require_auth"),
+    ("PGREQUIREPEER", "requirepeer"),
+    ("PGREQUIRESSL", "requiressl"),
+    ("PGSSLCERT", "sslcert"),
+    ("PGSSLCERTMODE", "sslcertmode"),
+    ("PGSSLCRL", "sslcrl"),
+    ("PGSSLCRLDIR", "sslcrldir"),
+    ("PGSSLKEY", "sslkey"),
+    ("PGSSLMINPROTOCOLVERSION", "ssl_min_protocol_version"),
     ("PGSSLMODE", "sslmode"),
     ("PGSSLROOTCERT", "sslrootcert"),
 ];

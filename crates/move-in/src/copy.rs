@@ -8,7 +8,7 @@ use tokio_postgres::Client;
 
 use crate::checks;
 use crate::connect::Server;
-use crate::destination::{Destination, Stage, Statement, Work, check_inert};
+use crate::destination::{Destination, Stage, Statement, Work, check_inert, truncation};
 use crate::replication::{begin_at_new_slot, drop_slot};
 
 /// Rows are committed in chunks of about this size. One is kept in memory until it has committed.
@@ -25,6 +25,8 @@ pub struct Table {
     /// With `ONLY`, unless it is partitioned.
     pub alone: String,
     pub columns: String,
+    /// The bare names of those that each side computes for itself.
+    pub generated: Vec<String>,
     pub filter: String,
 }
 
@@ -41,7 +43,8 @@ pub async fn published_tables(old: &Client, publication: &str) -> Result<Vec<Tab
             (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
              WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
                AND (to_jsonb(t)->'attnames' ? attname::text) IS NOT FALSE),
-            coalesce(to_jsonb(t)->>'rowfilter', 'true'), schemaname::text, tablename::text
+            coalesce(to_jsonb(t)->>'rowfilter', 'true'), schemaname::text, tablename::text,
+            ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '')
         FROM pg_publication_tables t, format('%I.%I', schemaname, tablename) name, pg_class c, pg_namespace n
         WHERE (pubname, schemaname, tablename, n.oid) = ($1, nspname, relname, relnamespace) ORDER BY name";
     let mut rows = old.query(sql, &[&publication]).await?;
@@ -54,7 +57,7 @@ pub async fn published_tables(old: &Client, publication: &str) -> Result<Vec<Tab
         let (name, columns): (String, Option<_>) = (row.get(0), row.get(2));
         let columns =
             columns.with_context(|| format!("cannot move {name}, which has no column"))?;
-        Ok(Table { name, alone: row.get(1), columns, filter: row.get(3) })
+        Ok(Table { name, alone: row.get(1), columns, generated: row.get(6), filter: row.get(3) })
     });
     tables.collect()
 }
@@ -84,17 +87,12 @@ pub async fn all(old: &Server, tables: &[Table], destination: &mut Destination) 
     let reader = old.connect().await?;
     drop_slot(&reader, &destination.slot).await?;
     // Only what an earlier try has found empty may be emptied again.
-    let begun = async |group: &Client| {
-        Ok(group
-            .query_one("SELECT string_agg(name, ', ') FROM interlock_move.tables", &[])
-            .await?
-            .get(0))
+    let emptying = async |group: &Client| {
+        let sql = "SELECT ARRAY(TABLE interlock_move.tables) || '{interlock_move.tables}'";
+        truncation(group, &group.query_one(sql, &[]).await?.get::<_, Vec<_>>(0)).await
     };
-    let begun: Option<String> = destination.repeatably(begun).await?;
-    if let Some(names) = begun {
-        let statement = Statement::new(format!("TRUNCATE interlock_move.tables, {names}"));
-        destination.commit(Work::Statements(&[statement]), Stage::Copying).await?;
-    }
+    let emptying = destination.repeatably(emptying).await?;
+    destination.commit(Work::Statements(&[emptying]), Stage::Copying).await?;
     let filled = destination.repeatably(async |group| check_ready(group, tables).await).await?;
     let note = |it: &Table| {
         let name = postgres_protocol::escape::escape_literal(&it.alone);
@@ -115,7 +113,7 @@ pub async fn all(old: &Server, tables: &[Table], destination: &mut Destination) 
 }
 
 async fn copy(reader: &Client, table: &Table, destination: &mut Destination) -> Result<u64> {
-    let Table { name, alone, columns, filter } = table;
+    let Table { name, alone, columns, filter, .. } = table;
     let read = format!("COPY (SELECT {columns} FROM {alone} WHERE {filter}) TO STDOUT");
     let write = format!("COPY {name} ({columns}) FROM STDIN");
     // PostgreSQL sends each row as one message.

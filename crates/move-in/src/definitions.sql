@@ -48,7 +48,9 @@ object(class, id, part, form, query, replacement, owner, privileges) AS (
     FROM pg_index i WHERE indisvalid AND indrelid IN (SELECT oid FROM relation)
     UNION ALL
     SELECT 'pg_class'::regclass, attrelid, attnum,
-        concat_ws(' ', format_type(atttypid, atttypmod), attnotnull, attidentity <> '', attgenerated, attfdwoptions,
+        concat_ws(' ', format_type(atttypid, atttypmod), attnotnull,
+                  -- From version 17 on, a partition's column has its parent's identity.
+                  attidentity <> '' AND NOT relispartition, attgenerated, attfdwoptions,
                   (SELECT collname FROM pg_collation WHERE oid = attcollation)),
         (SELECT format('SELECT %s FROM %s', pg_get_expr(adbin, adrelid), adrelid::regclass)
          FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum)), NULL, NULL, attacl
@@ -73,6 +75,7 @@ object(class, id, part, form, query, replacement, owner, privileges) AS (
         'SELECT ' || substring(text FROM ' WHEN (\(.*\)) EXECUTE ') || format(' FROM %s old, %1$s new', tgrelid::regclass),
         NULL, NULL, NULL
     FROM pg_trigger, pg_get_triggerdef(oid) text WHERE NOT tgisinternal AND tgrelid IN (SELECT oid FROM relation)
+        AND tgfoid IS DISTINCT FROM to_regproc('interlock_move.note_write')
     UNION ALL
     SELECT tableoid, oid, 0, (ev_enabled = 'O')::text, NULL,
         regexp_replace(pg_get_ruledef(oid), 'CREATE', 'CREATE OR REPLACE'), NULL, NULL
@@ -133,6 +136,7 @@ object(class, id, part, form, query, replacement, owner, privileges) AS (
         UNION ALL SELECT tableoid, oid, amhandler::text, NULL, NULL FROM pg_am
         UNION ALL SELECT tableoid, oid, lanplcallfoid::regproc::text, lanowner, lanacl FROM pg_language
         UNION ALL SELECT tableoid, oid, (evtevent, evtfoid::regproc, evtenabled, evttags)::text, evtowner, NULL FROM pg_event_trigger
+            WHERE evtfoid IS DISTINCT FROM to_regproc('interlock_move.note_schema_change')
         UNION ALL SELECT tableoid, oid, (fdwhandler::regproc, fdwoptions)::text, fdwowner, fdwacl FROM pg_foreign_data_wrapper
         UNION ALL SELECT tableoid, oid, concat(srvoptions,
                 ARRAY(SELECT usename FROM pg_user_mappings WHERE srvid = oid ORDER BY 1)), srvowner,
@@ -162,8 +166,10 @@ WHERE (class, id) NOT IN (TABLE of_extension) AND it.schema IS DISTINCT FROM 'in
 UNION ALL
 SELECT format('the role %I', rolname),
     concat((rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolreplication, rolbypassrls, rolconnlimit, rolvaliduntil),
-           ARRAY(SELECT DISTINCT (roleid::regrole, admin_option)::text COLLATE "C" FROM pg_auth_members
-                 WHERE member = role.oid ORDER BY 1)), NULL, NULL
+           -- Before version 16, a membership has neither of the last two options.
+           ARRAY(SELECT (roleid::regrole, bool_or(admin_option), bool_or(coalesce((it->'inherit_option')::bool, rolinherit)),
+                         bool_or(coalesce((it->'set_option')::bool, true)))::text COLLATE "C"
+                 FROM pg_auth_members m, to_jsonb(m) it WHERE member = role.oid GROUP BY roleid ORDER BY 1)), NULL, NULL
 FROM role
 UNION ALL
 (SELECT DISTINCT ON (rolname, name) format('the setting %s of the role %I', name, rolname), setting, NULL, NULL

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Error, Result, bail, ensure};
 use futures_util::SinkExt;
 use interlock_link::locking_sql;
+use postgres_protocol::escape::escape_literal;
 use tokio::time::error::Elapsed;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::config::LoadBalanceHosts;
@@ -25,18 +26,18 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// Where `interlock.locking` takes them all the same, the level still makes the second writer of a row lose.
 const SETTINGS: &str = "SET session_replication_role = replica; SET interlock.optimistic = on;
     SET default_transaction_isolation = 'repeatable read';
-    SET interlock.consistency = synchronized";
+    SET interlock.consistency = synchronized; SET interlock_move.is_mover = on";
 
 const CREATE: &str = "
     CREATE SCHEMA interlock_move;
     CREATE TABLE interlock_move.progress (
         slot text PRIMARY KEY, run int8, connections int8, steps int8, lsn int8, changes int8,
-        has_ended bool, compared text[]);
+        compared text[]);
     CREATE TABLE interlock_move.tables (name text);
     CREATE TABLE interlock_move.checks (statement text);
     CREATE TABLE interlock_move.alike (pairs int8[]);
     INSERT INTO interlock_move.progress
-    VALUES ('interlock_move_' || left(md5(random()::text), 16), 0, 0, 0, NULL, NULL, false, NULL)";
+    VALUES ('interlock_move_' || left(md5(random()::text), 16), 0, 0, 0, NULL, NULL, NULL)";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
@@ -46,8 +47,6 @@ pub enum Stage {
         lsn: u64,
         changes: u64,
     },
-    /// Only the cleaning up is left.
-    Ended,
 }
 
 pub enum Work<'a> {
@@ -58,7 +57,7 @@ pub enum Work<'a> {
 
 pub struct Statement {
     pub sql: String,
-    /// The table in which it must find a row, if it must.
+    /// The table in which it must find exactly one row, if it must.
     pub finds_in: Option<String>,
 }
 
@@ -66,10 +65,25 @@ impl Statement {
     pub fn new(sql: String) -> Self {
         Self { sql, finds_in: None }
     }
+
+    fn check(&self, rows: u64) -> Result<()> {
+        match (&self.finds_in, rows) {
+            (None, _) | (_, 1) => Ok(()),
+            (Some(table), 0) => {
+                bail!("the old server has changed a row of {table} that the group lacks")
+            }
+            (Some(table), _) => bail!(
+                "the old server has changed one row of {table}, and what it sent of the key fits {rows}\n\
+                 Give that table REPLICA IDENTITY FULL there, and run the command with --start-over."
+            ),
+        }
+    }
 }
 
 pub struct Destination {
     server: Server,
+    /// [`SETTINGS`], and the group's own time zone, by which checks and generated columns may go.
+    settings: String,
     client: Option<Client>,
     /// Tells this process from any other that works on the move. The last to start wins.
     run: i64,
@@ -97,7 +111,8 @@ pub async fn alike(group: &Client) -> Result<Alike> {
 pub async fn check_inert(group: &Client, table: &str) -> Result<()> {
     let sql = "
         SELECT name::text FROM (
-            SELECT tgname, tgrelid, tgenabled FROM pg_trigger WHERE NOT tgisinternal
+            SELECT tgname, tgrelid, tgenabled FROM pg_trigger
+            WHERE NOT tgisinternal AND tgfoid IS DISTINCT FROM to_regproc('interlock_move.note_write')
             UNION ALL SELECT rulename, ev_class, ev_enabled FROM pg_rewrite) _(name, relation, enabled)
         WHERE enabled IN ('A', 'R')
           AND $1::text::regclass IN (SELECT relation::regclass UNION SELECT pg_partition_ancestors(relation))";
@@ -106,6 +121,20 @@ pub async fn check_inert(group: &Client, table: &str) -> Result<()> {
     bail!(
         "\"{name}\" on {table} would fire again; disable it in the group until the move is complete"
     )
+}
+
+/// A statement that empties these tables of the group, each of which is given with `ONLY` unless it is partitioned.
+/// It also names each partitioned table that has no other rows, since that may hold a foreign key.
+pub async fn truncation(group: &Client, tables: &[String]) -> Result<Statement> {
+    let sql = "
+        WITH emptied AS (
+            SELECT relid FROM unnest($1::text[]) name, pg_partition_tree(regexp_replace(name, '^ONLY ', '')::regclass))
+        SELECT DISTINCT above::text FROM emptied, pg_partition_ancestors(relid) above
+        WHERE above NOT IN (TABLE emptied)
+          AND NOT EXISTS (SELECT FROM pg_partition_tree(above) it WHERE isleaf AND it.relid NOT IN (TABLE emptied))";
+    let above = group.query(sql, &[&tables]).await?;
+    let names = tables.iter().map(String::as_str).chain(above.iter().map(|it| it.get(0)));
+    Ok(Statement::new(format!("TRUNCATE {}", Vec::from_iter(names).join(", "))))
 }
 
 /// Pauses after an error that another try may not meet, and returns any other.
@@ -127,9 +156,12 @@ impl Destination {
     pub async fn take_over(mut server: Server) -> Result<Self> {
         // A frozen member accepts connections, and must not be tried first every time.
         server.config.load_balance_hosts(LoadBalanceHosts::Random);
+        let zone = server.connect_unchanged().await?.query_one("SHOW timezone", &[]).await?;
+        let settings = format!("{SETTINGS}; SET timezone = {}", escape_literal(zone.get(0)));
         let (client, has_taken_over, steps, slot) = Default::default();
         let mut this = Self {
             server,
+            settings,
             client,
             run: rand::random(),
             has_taken_over,
@@ -157,7 +189,7 @@ impl Destination {
 
     async fn connect(&mut self) -> Result<Client> {
         let client = self.server.connect().await?;
-        client.batch_execute(SETTINGS).await?;
+        client.batch_execute(&self.settings).await?;
         if !self.has_taken_over && !has_begun(&client).await? {
             client.batch_execute(CREATE).await?;
         }
@@ -167,7 +199,6 @@ impl Destination {
         let row = row.context("another run has taken over")?;
         let number = |name| row.get::<_, Option<i64>>(name).map(i64::cast_unsigned);
         self.stage = match number("lsn").zip(number("changes")) {
-            _ if row.get("has_ended") => Stage::Ended,
             Some((lsn, changes)) => Stage::Following { lsn, changes },
             None => Stage::Copying,
         };
@@ -201,7 +232,6 @@ impl Destination {
             Stage::Following { lsn, changes } => {
                 format!("lsn = {}, changes = {changes}", lsn.cast_signed())
             }
-            Stage::Ended => "has_ended = true".into(),
         };
         let begin = format!(
             "BEGIN; UPDATE interlock_move.progress SET steps = steps + 1, {change} WHERE (run, steps) = ({run}, {steps})"
@@ -216,10 +246,7 @@ impl Destination {
             Work::Statements(statements) => {
                 let sql: String = statements.iter().flat_map(|it| [&it.sql, ";"]).collect();
                 let counts = row_counts(client, &sql).await?;
-                let mut missed = statements.iter().zip(counts).filter(|(_, rows)| *rows == 0);
-                if let Some(table) = missed.find_map(|(it, _)| it.finds_in.as_ref()) {
-                    bail!("the old server has changed a row of {table} that the group lacks");
-                }
+                statements.iter().zip(counts).try_for_each(|(it, rows)| it.check(rows))?;
             }
         }
         Ok(client.batch_execute("COMMIT").await?)
@@ -258,7 +285,7 @@ impl Destination {
                     return run(client).await;
                 }
                 let client = timeout(2 * CONNECT_TIME_MAX, self.server.connect()).await??;
-                client.batch_execute(SETTINGS).await?;
+                client.batch_execute(&self.settings).await?;
                 run(&client).await
             };
             match timeout(patience, tried).await.map_err(Error::from).flatten() {

@@ -9,7 +9,8 @@ use tokio_postgres::Client;
 use crate::compare;
 use crate::connect::Server;
 use crate::copy::Table;
-use crate::destination::{Destination, Stage, Statement, Work};
+use crate::destination::{Destination, Statement, Work};
+use crate::follow::{self, Until};
 use crate::replication::drop_slot;
 
 /// How long writers are given to show themselves.
@@ -60,15 +61,26 @@ impl Standstill {
         Ok(())
     }
 
-    /// Every change must have been applied.
-    pub async fn end(self, tables: &[Table], destination: &mut Destination) -> Result<()> {
-        if destination.stage != Stage::Ended {
+    /// Succeeds only on what it has seen itself, while it held the tables. An earlier try may have failed
+    /// at any step, after which the old server may have been written again.
+    pub async fn end(
+        self,
+        old: &Server,
+        publication: &str,
+        tables: &[Table],
+        destination: &mut Destination,
+    ) -> Result<()> {
+        let sql = "SELECT FROM pg_replication_slots WHERE slot_name = $1";
+        if self.client.execute(sql, &[&destination.slot]).await? > 0 {
+            follow::changes(old, publication, destination, Until::CaughtUp).await?;
             compare::the_rest(&self.client, tables, destination).await?;
-            let sequences =
-                self.sequences().await.context("could not read the old server's sequences")?;
-            self.check().await?;
-            destination.commit(Work::Statements(&sequences), Stage::Ended).await?;
+        } else {
+            compare::rows(&self.client, tables.iter(), destination).await?;
         }
+        let sequences =
+            self.sequences().await.context("could not read the old server's sequences")?;
+        destination.commit(Work::Statements(&sequences), destination.stage).await?;
+        self.check().await?;
         self.client.batch_execute("COMMIT").await?;
         drop_slot(&self.client, &destination.slot).await?;
         destination.forget().await

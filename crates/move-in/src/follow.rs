@@ -170,7 +170,8 @@ impl Stream {
             kind => {
                 self.changes += 1;
                 if self.changes > self.skipped
-                    && let Some(statement) = self.tables.statement(kind, fields)?
+                    && let Some(statement) =
+                        self.tables.statement(kind, fields, destination).await?
                 {
                     self.bytes += statement.sql.len();
                     self.statements.push(statement);

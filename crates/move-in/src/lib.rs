@@ -14,10 +14,11 @@ mod follow;
 mod left_behind;
 mod replication;
 mod statements;
+mod stray_writes;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use clap::builder::BoolishValueParser;
 use interlock_link::explain_locking;
@@ -27,8 +28,6 @@ use self::definitions::Alike;
 use self::destination::{Destination, Stage, Work};
 use self::finish::Standstill;
 use self::follow::Until;
-
-const IS_ENDING: &str = "this move is ending; run the command with --finish";
 
 #[derive(Args)]
 pub struct MoveIn {
@@ -106,7 +105,6 @@ impl MoveIn {
                 destination.note_alike(&alike).await?;
             }
             if self.start_over {
-                ensure!(destination.stage != Stage::Ended, IS_ENDING);
                 destination.commit(Work::Statements(&[]), Stage::Copying).await?;
             }
             if destination.stage == Stage::Copying {
@@ -114,12 +112,16 @@ impl MoveIn {
                     .await
                     .context("could not copy the tables")?;
             }
-            if self.compare && destination.stage != Stage::Ended {
+            if self.compare {
                 compare::under_load(&old, &self.publication, &tables, &mut destination).await?;
             }
-            let until = if self.finish { Until::CaughtUp } else { Until::Ever };
-            follow::changes(&old, &self.publication, &mut destination, until).await?;
-            standstill.context(IS_ENDING)?.end(&tables, &mut destination).await
+            match standstill {
+                Some(it) => it.end(&old, &self.publication, &tables, &mut destination).await,
+                None => {
+                    follow::changes(&old, &self.publication, &mut destination, Until::Ever).await?;
+                    bail!("the old server's changes have ended")
+                }
+            }
         };
         match moved.await {
             Ok(()) if left.is_empty() => {

@@ -8,17 +8,24 @@ use postgres_protocol::escape::{escape_identifier, escape_literal};
 use tokio_postgres::Client;
 
 use crate::copy::is_of_scheduler;
-use crate::destination::{Destination, Statement, check_inert};
+use crate::destination::{Destination, Statement, check_inert, truncation};
 
 /// Whether the group's table is partitioned, its primary key, the columns that no update may set, and those
-/// that it computes. Then each column of a unique index, and the schema of its equality.
+/// that it computes. Then each column of a unique index, and the schema of its equality. Then all columns,
+/// and their types, or what a domain is made of.
 const LAYOUT: &str = "
     SELECT relkind = 'p',
         ARRAY(SELECT attname::text FROM pg_attribute JOIN pg_constraint ON conrelid = attrelid
               WHERE attrelid = c.oid AND contype = 'p' AND NOT condeferrable AND attnum = ANY (conkey)),
         ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attidentity = 'a'),
-        ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> ''), keys, schemas
+        ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> ''), keys, schemas,
+        names, types
     FROM pg_class c, LATERAL (
+        WITH RECURSIVE typed(name, type) AS (
+            SELECT attname::text, atttypid FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
+            UNION SELECT name, typbasetype FROM typed JOIN pg_type t ON t.oid = type AND typtype = 'd')
+        SELECT array_agg(name), array_agg(format_type(type, -1))
+        FROM typed JOIN pg_type t ON t.oid = type AND typtype <> 'd') typed(names, types), LATERAL (
         SELECT coalesce(array_agg(attname::text), '{}'), coalesce(array_agg(oprnamespace::regnamespace::text), '{}')
         FROM pg_index, unnest(indkey::int2[], indclass::oid[]) key(number, class), pg_attribute,
             pg_opclass, pg_amop, pg_operator
@@ -36,13 +43,15 @@ struct Table {
     /// With `ONLY`, unless it is partitioned.
     alone: String,
     columns: Vec<Column>,
-    /// It has no key, so a row is found by all its values, and may have twins.
+    /// It has no key that is wholly sent, so a row is found by all its values, and may have twins.
     is_keyless: bool,
 }
 
 struct Column {
     name: String,
+    type_name: String,
     identifies: bool,
+    is_in_key: bool,
     is_fixed: bool,
     /// From version 18 on, a publication can send such a column.
     is_computed: bool,
@@ -108,21 +117,28 @@ impl Tables {
         let (key, fixed): (Vec<&str>, Vec<&str>) = (layout.get(1), layout.get(2));
         let (computed, indexed, schemas): (Vec<&str>, Vec<&str>, Vec<&str>) =
             (layout.get(3), layout.get(4), layout.get(5));
-        let (is_keyless, count) = (has_whole_rows && key.is_empty(), fields.u16()?);
-        let column = |_| {
-            let (is_sent, name, _type) = (fields.byte()? == 1, text(&mut fields)?, fields.take(8)?);
-            let identifies =
-                if has_whole_rows { is_keyless || key.contains(&name) } else { is_sent };
-            let schema = indexed.iter().zip(&schemas).find(|it| *it.0 == name);
+        let types: HashMap<&str, &str> =
+            layout.get::<_, Vec<_>>(6).into_iter().zip(layout.get::<_, Vec<_>>(7)).collect();
+        let count = fields.u16()?;
+        let column = |_| anyhow::Ok((fields.byte()? == 1, text(&mut fields)?, fields.take(8)?));
+        let sent: Vec<_> = (0..count).map(column).collect::<Result<_>>()?;
+        let has_key = !key.is_empty() && key.iter().all(|it| sent.iter().any(|sent| sent.1 == *it));
+        let is_keyless = has_whole_rows && !has_key;
+        let column = |&(is_identity, column, _): &(bool, &str, _)| {
+            let lacks = || format!("the group must have the column \"{column}\" of {name}");
+            let schema = indexed.iter().zip(&schemas).find(|it| *it.0 == column);
+            let is_in_key = if has_whole_rows { key.contains(&column) } else { is_identity };
             Ok(Column {
-                name: escape_identifier(name),
-                identifies,
-                is_fixed: fixed.contains(&name),
-                is_computed: computed.contains(&name),
+                name: escape_identifier(column),
+                type_name: (*types.get(column).with_context(lacks)?).into(),
+                identifies: is_keyless || is_in_key,
+                is_in_key,
+                is_fixed: fixed.contains(&column),
+                is_computed: computed.contains(&column),
                 equality: schema.map_or("=".into(), |(_, schema)| format!("OPERATOR({schema}.=)")),
             })
         };
-        let columns = (0..count).map(column).collect::<Result<_>>()?;
+        let columns = sent.iter().map(column).collect::<Result<_>>()?;
         let alone = if layout.get(0) { name.clone() } else { format!("ONLY {name}") };
         self.0.insert(oid, Some(Table { name, alone, columns, is_keyless }));
         Ok(())
@@ -134,12 +150,23 @@ impl Tables {
     }
 
     /// The statement for a message of this kind, unless its table is not moved.
-    pub fn statement(&self, kind: u8, mut fields: Fields) -> Result<Option<Statement>> {
+    pub async fn statement(
+        &self,
+        kind: u8,
+        mut fields: Fields<'_>,
+        destination: &mut Destination,
+    ) -> Result<Option<Statement>> {
         if kind == b'T' {
             let (count, _options) = (fields.u32()?, fields.byte()?);
             let tables: Result<Vec<_>> = (0..count).map(|_| self.get(&mut fields)).collect();
-            let names = list(tables?.into_iter().flatten().map(|it| it.alone.clone()), ", ");
-            return Ok((!names.is_empty()).then(|| Statement::new(format!("TRUNCATE {names}"))));
+            let names = Vec::from_iter(tables?.into_iter().flatten().map(|it| it.alone.clone()));
+            if names.is_empty() {
+                return Ok(None);
+            }
+            return destination
+                .repeatably(async |group| truncation(group, &names).await)
+                .await
+                .map(Some);
         }
         let Some(table) = self.get(&mut fields)? else { return Ok(None) };
         let first = row(&mut fields)?;
@@ -183,16 +210,19 @@ impl Table {
     /// Finds the one row that had these values.
     fn condition(&self, old: &[Value]) -> String {
         let tests = self.columns.iter().zip(old).filter(|it| it.0.identifies);
-        let tests = tests.map(|(Column { name, equality, .. }, value)| match value {
-            Value::Null => format!("num_nulls({name}) = 1"),
-            // Some types have no equality, and others hold different values equal.
-            _ if self.is_keyless => format!(
-                "(num_nulls({name}), concat({name}) COLLATE \"C\") = (0, {})",
-                value.literal()
-            ),
-            _ => format!("{name} {equality} {}", value.literal()),
+        let tests = tests.map(|(Column { name, type_name, equality, is_in_key, .. }, value)| {
+            let typed = format!("{}::{type_name}", value.literal());
+            match value {
+                Value::Null => format!("num_nulls({name}) = 1"),
+                _ if *is_in_key => format!("{name}::{type_name} {equality} {typed}"),
+                // Some types have no equality, and others hold different values equal.
+                _ => format!(
+                    "(num_nulls({name}), concat({name}) COLLATE \"C\") = (0, concat({typed}))"
+                ),
+            }
         });
-        let (tests, alone) = (list(tests, " AND "), &self.alone);
+        // The old server may have sent nothing of a key that it computes.
+        let (tests, alone) = (list(tests.chain(["true".into()]), " AND "), &self.alone);
         match self.is_keyless {
             true => format!("ctid = (SELECT ctid FROM {alone} WHERE {tests} LIMIT 1) AND {tests}"),
             false => tests,

@@ -1,6 +1,7 @@
 //! Changes out of a group and into one: the change feed, and moving in.
 
 mod failover;
+mod finishing;
 mod formats;
 mod histories;
 mod manual;

@@ -13,14 +13,14 @@ impl Drop for Running {
     }
 }
 
-struct Move {
-    group: Group,
-    old: Session,
+pub struct Move {
+    pub group: Group,
+    pub old: Session,
     server: Plain,
 }
 
 impl Move {
-    fn new(members: u64) -> Self {
+    pub fn new(members: u64) -> Self {
         Self::with_locale(members, "LC_CTYPE 'C.UTF-8'")
     }
 
@@ -47,20 +47,20 @@ impl Move {
         shell
     }
 
-    fn prepare(&self) {
+    pub fn prepare(&self) {
         run(&mut self.step(1)).succeeds();
     }
 
-    fn follow(&self) -> Running {
+    pub fn follow(&self) -> Running {
         Running(self.step(2).spawn().unwrap())
     }
 
-    fn finish(&self) -> Output {
+    pub fn finish(&self) -> Output {
         run(&mut self.step(3))
     }
 
     /// The command, with these options.
-    fn with(&self, options: &[&str]) -> Command {
+    pub fn with(&self, options: &[&str]) -> Command {
         let mut command = Command::new(executable());
         command.args(["move-in", "--from", &self.server.url]);
         command.args(["--to", &self.group.superuser_url_of_all()]).args(options);
@@ -68,7 +68,7 @@ impl Move {
     }
 
     /// Stops the command, and waits until its slot is free.
-    fn stop(&self, running: Running) {
+    pub fn stop(&self, running: Running) {
         drop(running);
         let sql = "SELECT FROM pg_replication_slots WHERE active";
         wait_until("the slot is free", || self.old.run(sql).is_empty());
@@ -86,12 +86,12 @@ impl Move {
         self.wait_for(member, &format!("SELECT ({count}) >= {}", self.old.number(&count)));
     }
 
-    fn wait_until_following(&self) {
+    pub fn wait_until_following(&self) {
         let sql = "SELECT FROM pg_stat_replication WHERE state IN ('catchup', 'streaming')";
         wait_until("it follows", || !self.old.run(sql).is_empty());
     }
 
-    fn wait_for(&self, member: u64, condition: &str) {
+    pub fn wait_for(&self, member: u64, condition: &str) {
         let url = self.group.superuser_url(member);
         wait_until(condition, || {
             Session::connect(&url).and_then(|it| it.try_run(condition)).is_ok_and(|it| it == ["t"])
@@ -99,7 +99,7 @@ impl Move {
     }
 
     #[track_caller]
-    fn assert_complete(&self) {
+    pub fn assert_complete(&self) {
         let new = self.group.superuser(1);
         for table in
             self.old.run("SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND oid >= 16384")
@@ -250,12 +250,17 @@ fn it_logs_in_to_the_old_server_by_password_and_tls() {
         command.args(["move-in", "--from", &old, "--to", &group, "--tls-root"]).arg(&root);
         command
     };
-    let with_url = |host: &str, parameters: &str| {
+    let home = moving.group.dir().join("home");
+    std::fs::create_dir_all(home.join(".postgresql")).unwrap();
+    let with_variables = |host: &str, parameters: &str, variables: &[(&str, &str)]| {
         let old = moving.server.url.replace("plain@127.0.0.1", &format!("owner:s%65cret@{host}"));
         let (old, group) =
             (format!("{old}?hostaddr=127.0.0.1&{parameters}"), moving.group.superuser_url(1));
-        interlock(&["move-in", "--finish", "--from", &old, "--to", &group])
+        let mut command = Command::new(executable());
+        command.args(["move-in", "--finish", "--from", &old, "--to", &group]);
+        run(command.env("HOME", &home).envs(variables.iter().copied()))
     };
+    let with_url = |host: &str, parameters: &str| with_variables(host, parameters, &[]);
     let other = moving.group.dir().join("other.pem");
     let stranger = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     std::fs::write(&other, stranger.cert.pem()).unwrap();
@@ -272,6 +277,19 @@ fn it_logs_in_to_the_old_server_by_password_and_tls() {
     }
     with_url("127.0.0.1", "sslmode=require").fails_with(connected);
     with_url("127.0.0.1", "sslmode=verify-full").fails_with("needs sslrootcert");
+    for (variable, value, refusal) in [
+        ("PGCHANNELBINDING", "require", "channel binding"),
+        ("PGSSLCRL", "revoked.pem", "sslcrl"),
+        ("PGREQUIREAUTH", "gss", "require_auth"),
+    ] {
+        with_variables("127.0.0.1", "sslmode=require", &[(variable, value)]).fails_with(refusal);
+    }
+    for (trusted, outcome) in [(&other, "invalid peer certificate"), (&root, connected)] {
+        std::fs::copy(trusted, home.join(".postgresql/root.crt")).unwrap();
+        with_url("127.0.0.1", "sslmode=require").fails_with(outcome);
+        with_url("127.0.0.1", "sslmode=verify-full").fails_with(outcome);
+        with_url("127.0.0.1", "sslmode=prefer").fails_with(connected);
+    }
     run(&mut move_in("wrong")).fails_with("password authentication failed");
     let _running = Running(move_in("secret").spawn().unwrap());
     moving.wait_until_following();
@@ -397,8 +415,8 @@ fn it_compares_while_the_old_server_is_written() {
 
     moving.old.run(&format!("SELECT pg_terminate_backend({pid}, 60000)"));
     assert!(selling.join().unwrap());
-    // A finish that read the rows would notice this.
-    new.run("UPDATE fare SET price = 8");
+    // A finish that read the rows would notice this, which passes for the command's own write.
+    new.run("SET interlock_move.is_mover = on; UPDATE fare SET price = 8");
     moving.finish().succeeds();
     new.run("UPDATE fare SET price = 7");
     moving.assert_complete();

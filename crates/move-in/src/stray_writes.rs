@@ -1,0 +1,80 @@
+//! Notes what anybody else does to the group's tables after they have been compared.
+
+use anyhow::Result;
+
+use crate::copy::Table;
+use crate::destination::{Destination, Statement, Work};
+
+/// A null stands for every table. The note commits with the write, whichever member that goes through.
+const CREATE: &str = "
+    CREATE TABLE interlock_move.written (name text);
+    CREATE FUNCTION interlock_move.note_write() RETURNS trigger
+    LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$ BEGIN
+        INSERT INTO interlock_move.written VALUES (format('%I.%I', TG_TABLE_SCHEMA, TG_TABLE_NAME));
+        RETURN NULL;
+    END $$;
+    CREATE FUNCTION interlock_move.note_schema_change() RETURNS event_trigger
+    LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$ BEGIN
+        IF TG_EVENT = 'sql_drop' THEN
+            INSERT INTO interlock_move.written SELECT DISTINCT NULL FROM pg_event_trigger_dropped_objects()
+            WHERE object_type IN ('table', 'table column') AND NOT is_temporary;
+        ELSE
+            INSERT INTO interlock_move.written SELECT objid::regclass::text FROM pg_event_trigger_ddl_commands()
+            WHERE classid = 'pg_class'::regclass AND schema_name <> 'pg_temp';
+        END IF;
+    END $$;
+    CREATE EVENT TRIGGER interlock_move_alter ON ddl_command_end WHEN TAG IN ('ALTER TABLE')
+    EXECUTE FUNCTION interlock_move.note_schema_change();
+    CREATE EVENT TRIGGER interlock_move_drop ON sql_drop EXECUTE FUNCTION interlock_move.note_schema_change()";
+
+/// Each of the tables `$1`, with every table through which a statement could reach its rows.
+const FAMILIES: &str = "
+    WITH RECURSIVE below(name, id) AS (
+        SELECT name, name::regclass::oid FROM unnest($1::text[]) name
+        UNION SELECT name, inhrelid FROM below JOIN pg_inherits ON inhparent = id),
+    family(name, id) AS (
+        TABLE below UNION SELECT name, inhparent FROM family JOIN pg_inherits ON inhrelid = id),
+    watched AS (
+        SELECT tgrelid FROM pg_trigger WHERE tgfoid = to_regproc('interlock_move.note_write') AND tgenabled = 'A')";
+
+const UNWATCHED: &str = "
+    SELECT DISTINCT format(
+        'CREATE OR REPLACE TRIGGER interlock_move AFTER INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s
+         WHEN (current_setting(''interlock_move.is_mover'', true) IS DISTINCT FROM ''on'')
+         EXECUTE FUNCTION interlock_move.note_write();
+         ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER interlock_move', id::regclass)
+    FROM family WHERE id NOT IN (TABLE watched)";
+
+const UNTOUCHED: &str = "
+    SELECT name FROM family GROUP BY name HAVING bool_and(
+        id IN (TABLE watched) AND (id IN (SELECT to_regclass(name) FROM interlock_move.written)) IS FALSE)";
+
+async fn is_watching(destination: &mut Destination) -> Result<bool> {
+    let sql = "SELECT to_regclass('interlock_move.written') IS NOT NULL";
+    destination.repeatably(async |group| Ok(group.query_one(sql, &[]).await?.get(0))).await
+}
+
+async fn ask(sql: &str, tables: &[Table], destination: &mut Destination) -> Result<Vec<String>> {
+    let (sql, names) =
+        (FAMILIES.to_owned() + sql, Vec::from_iter(tables.iter().map(|it| &it.name)));
+    let rows =
+        destination.repeatably(async |group| Ok(group.query(&sql, &[&names]).await?)).await?;
+    Ok(rows.iter().map(|it| it.get(0)).collect())
+}
+
+/// Forgets the writes so far, and notes all later ones.
+pub async fn watch(tables: &[Table], destination: &mut Destination) -> Result<()> {
+    let first =
+        if is_watching(destination).await? { "DELETE FROM interlock_move.written" } else { CREATE };
+    let triggers = ask(UNWATCHED, tables, destination).await?;
+    let statements = Vec::from_iter([first.into()].into_iter().chain(triggers).map(Statement::new));
+    destination.commit(Work::Statements(&statements), destination.stage).await
+}
+
+/// The names of the tables that only the move has written since [`watch`].
+pub async fn untouched(tables: &[Table], destination: &mut Destination) -> Result<Vec<String>> {
+    match is_watching(destination).await? {
+        true => ask(UNTOUCHED, tables, destination).await,
+        false => Ok(Vec::new()),
+    }
+}
