@@ -21,6 +21,11 @@ pub const ADVISORY: Key = Key::from_hash(0x85eb_ca77_c2b2_ae60);
 /// of a new slot after which no such write set may commit.
 pub const UNTOLD: Key = Key::from_hash(0x1656_67b1_9e37_79fa);
 
+/// Shared by a job that the change feed records, since its trial notes its tables' publications; exclusive for a
+/// change to a publication. Both are reserved, so such jobs take turns, and neither loses. A write to a table
+/// without a replica identity shares it too, and loses to a change that came after it had looked.
+pub const PUBLICATIONS: Key = Key::from_hash(0x1656_67b1_9e37_79fc);
+
 /// Shared by every writer of a table or sequence; exclusive for a change to its definition.
 pub fn table(schema: &str, name: &str) -> Key {
     within(within(Key::from_hash(0), schema.as_bytes()), name.as_bytes())

@@ -138,6 +138,7 @@ mod format_tests {
             ("UNTOLD", keys::UNTOLD),
             ("all_rows", keys::all_rows(table)),
             ("all_slots", keys::all_slots()),
+            ("PUBLICATIONS", keys::PUBLICATIONS),
         ];
         interlock_golden::values("keys", keys.map(|(name, key)| (name, key.bits().to_be_bytes())));
     }

@@ -39,6 +39,8 @@ pub enum Request {
         name: String,
         after: Position,
         options: Options,
+        /// The consumer's `lc_monetary`.
+        money_locale: String,
         pid: i32,
     },
     /// Answers with a [`Portion`].

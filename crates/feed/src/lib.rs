@@ -7,6 +7,7 @@
 pub mod command;
 pub mod control;
 mod lsn;
+pub mod money;
 mod plugins;
 mod reader;
 pub mod record;
@@ -50,5 +51,6 @@ mod format_tests {
         interlock_golden::stored::<record::Batch>("feed-batch");
         interlock_golden::stored::<record::Record>("feed-record");
         interlock_golden::stored::<table::Table>("feed-table");
+        interlock_golden::stored::<table::Supplement>("feed-table-supplement");
     }
 }

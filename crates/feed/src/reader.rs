@@ -8,7 +8,7 @@ use interlock_writeset::{Position, codec};
 use rustc_hash::FxHashMap;
 
 use crate::plugins::{self, Options, Output, Plugin, Transaction, Truncation};
-use crate::record::{Batch, Record, Value};
+use crate::record::{Batch, Record, Row, Value};
 use crate::table::{Table, TypeNames};
 use crate::{Error, Result};
 
@@ -19,14 +19,19 @@ const KNOWN_TABLES_MAX: usize = 4096;
 pub trait Database {
     /// The first batch that ends after this position, and the id of its pieces.
     fn batch_after(&mut self, position: Position) -> Option<(Position, i64, Vec<u8>)>;
+    /// Where the last batch ends.
+    fn end(&mut self) -> Position;
     fn piece(&mut self, id: i64, number: u32) -> Vec<u8>;
     fn type_names(&mut self, oid: u32, modifier: i32) -> TypeNames;
     /// A name as SQL would have to spell it.
     fn quote(&mut self, name: &str) -> String;
     fn timestamp(&mut self, time: i64) -> String;
-    fn has_publication(&mut self, name: &str) -> bool;
-    /// Runs a publication's [filter](crate::table::Publication::filter).
-    fn passes(&mut self, filter: &str, row: &[Value]) -> bool;
+    /// An amount in the consumer's locale. It is given in the currency's smallest unit.
+    fn money(&mut self, amount: i64) -> String;
+    /// The OID of the publication that has this name now.
+    fn publication(&mut self, name: &str) -> Option<u32>;
+    /// Runs the [filter](crate::table::Publication::filter) of a publication of `table`.
+    fn passes(&mut self, table: &Table, filter: &str, row: &[Value]) -> bool;
 }
 
 pub struct Reader {
@@ -83,9 +88,10 @@ impl Reader {
         self.plugin.is_binary()
     }
 
-    /// Fails if what the consumer has asked for does not exist.
+    /// Fails if what the consumer has asked for does not exist, unless commits are left that may have had it.
     pub fn check(&self, database: &mut dyn Database) -> Result<()> {
-        self.plugin.check(database)
+        let has_caught_up = self.steps.is_empty() && database.end() <= self.position;
+        if has_caught_up { self.plugin.check(database) } else { Ok(()) }
     }
 
     /// Appends the next few [`Message`](crate::Message)s to a stream, if there are any. Returns false at
@@ -155,7 +161,7 @@ impl Reader {
         if let Some(known) = self.known_tables.get(encoded) {
             return Ok(known.clone());
         }
-        let mut table: Table = codec::decode(encoded)?;
+        let mut table = Table::decode(encoded)?;
         let relations = table.ancestors.iter_mut().chain([&mut table.relation]);
         for column in relations.flat_map(|it| &mut it.columns) {
             let (oid, modifier) = (column.type_oid, column.type_modifier);
@@ -176,14 +182,16 @@ fn write_records(
 ) -> Result<()> {
     for record in stream::read(records) {
         match record? {
-            Record::Row(row) => plugin.row(&tables[row.table as usize], row, out)?,
+            Record::Row(row) => write_row(&tables[row.table as usize], row, plugin, out)?,
             Record::Truncation { tables: numbers, cascades, restarts_identity } => {
                 let tables = numbers.iter().map(|&it| &tables[it as usize]).collect();
                 plugin.truncate(&Truncation { tables, cascades, restarts_identity }, out)?;
             }
             Record::Message(message) => plugin.message(message, out)?,
             Record::SparePositions(_) => continue,
-            Record::Unreadable(why) => {
+            Record::UnreadableRow { table, action, .. }
+                if !plugin.wants(&tables[table as usize], action, out.database)? => {}
+            Record::Unreadable(why) | Record::UnreadableRow { why, .. } => {
                 let end = out.transaction.end();
                 let message = format!("cannot send the transaction that ends at {end}: {why}");
                 return Err(Error::new("54000", message));
@@ -192,4 +200,24 @@ fn write_records(
         out.transaction.changes += 1;
     }
     Ok(())
+}
+
+fn write_row(table: &Rc<Table>, row: Row, plugin: &mut dyn Plugin, out: &mut Output) -> Result<()> {
+    let Some(row) = plugin.select(table, row, out.database)? else { return Ok(()) };
+    let mut amounts = Vec::new();
+    for (side, values) in row.old.iter().chain(&row.new).enumerate() {
+        for (at, shape) in table.money() {
+            if let Value::Text(text) = values[usize::from(*at)] {
+                let text = shape.rewrite(text, &mut |amount| out.database.money(amount));
+                let damaged = || Error::new("XX001", "could not read an amount in the change feed");
+                amounts.push((side, usize::from(*at), text.ok_or_else(damaged)?));
+            }
+        }
+    }
+    let mut row: Row = row;
+    for (side, at, text) in &amounts {
+        let values = row.old.iter_mut().chain(&mut row.new).nth(*side).expect("it was just read");
+        values[*at] = Value::Text(text);
+    }
+    plugin.row(table, row, out)
 }

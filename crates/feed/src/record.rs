@@ -34,7 +34,7 @@ pub struct Commit<'a> {
 pub enum Record<'a> {
     #[serde(borrow)]
     Row(Row<'a>),
-    /// Stands for a row whose values could not be turned into text, and says why.
+    /// Like `UnreadableRow`, in format 10. It stops every consumer.
     Unreadable(&'a str),
     Truncation {
         tables: Vec<u32>,
@@ -45,6 +45,12 @@ pub enum Record<'a> {
     SparePositions(u32),
     #[serde(borrow)]
     Message(LogicalMessage<'a>),
+    /// Stands for a row whose values could not be turned into text, and says why.
+    UnreadableRow {
+        table: u32,
+        action: Action,
+        why: &'a str,
+    },
 }
 
 /// A change to one row. Each list has a value for every column that is not dropped.

@@ -1,7 +1,9 @@
 //! A table as it was when its rows were recorded. So reading them needs no old catalogs.
 
+use interlock_writeset::codec;
 use serde::{Deserialize, Serialize};
 
+use crate::money::Shape;
 use crate::record::Action;
 
 /// Types below this OID are PostgreSQL's own, and never change.
@@ -13,9 +15,36 @@ pub struct Table {
     /// The partitioned tables above it, from its parent up, as far as any publication needs them.
     pub ancestors: Vec<Relation>,
     pub publications: Vec<Publication>,
+    /// It is stored after the rest, from format 11 on.
+    #[serde(skip)]
+    pub supplement: Option<Supplement>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Supplement {
+    /// The OID and the name of every publication that there was, whether or not it had this table.
+    pub publications: Vec<(u32, String)>,
+    /// The places of the columns that hold any `money`. It is written as in the C locale, in filters too.
+    pub money: Vec<(u16, Shape)>,
 }
 
 impl Table {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = codec::encode(self);
+        self.supplement.iter().for_each(|it| codec::encode_into(it, &mut bytes));
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8]) -> crate::Result<Self> {
+        let (table, rest) = codec::decode_prefix(bytes)?;
+        let supplement = (!rest.is_empty()).then(|| codec::decode(rest)).transpose()?;
+        Ok(Self { supplement, ..table })
+    }
+
+    pub fn money(&self) -> &[(u16, Shape)] {
+        self.supplement.as_ref().map_or(&[], |it| &it.money)
+    }
+
     /// The table itself at level 0, and its ancestors above.
     pub fn at_level(&self, level: u16) -> &Relation {
         level.checked_sub(1).map_or(&self.relation, |at| &self.ancestors[usize::from(at)])

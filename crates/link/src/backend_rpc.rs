@@ -93,6 +93,8 @@ pub enum SessionAsk {
     AlteredRoles,
     /// Fails if the session of the backend with this pid may commit nothing yet.
     MayCommit(i32),
+    /// Whether the gateway keeps a slot for the holder with this token.
+    KeepsSlot(u64),
 }
 
 /// Whose jobs a session may cancel.
@@ -140,4 +142,5 @@ pub enum Answer {
     Rival(Option<Key>),
     /// None if it is not registered.
     RegisteredAfter(Option<Position>),
+    KeepsSlot(bool),
 }

@@ -55,7 +55,7 @@ pub use lock_mode::{
 pub use locking::{SECOND_WRITER_HINT, explain_locking, locking_sql};
 pub use report::{
     Abandoned, Adoption, Begun, Consistency, HAND_OFF_SQLSTATE, HandOff, KeptInBackend, Queued,
-    REPORT_MESSAGE_TYPE, Reading, Report, Resume, Rider, RiderLocks, Session,
+    REPORT_MESSAGE_TYPE, Reading, Report, Resume, Rider, RiderLocks, Session, SlotRead,
     UNKNOWN_STATEMENT_SQLSTATE, Waiter, WriteLocks, Writes,
 };
 pub use thresholds::Thresholds;

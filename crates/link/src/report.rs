@@ -76,6 +76,18 @@ pub enum Report<'a> {
     RaisedTimeout(u32),
     /// The deferred checks of a commit have begun, which no `statement_timeout` covers.
     DeferredChecks,
+    /// The transaction has read slots, which have yet to move. This replaces any earlier such report.
+    /// If there is a `socket`, the backend waits there until the gateway keeps the slots for it.
+    SlotsRead { reads: Vec<SlotRead>, socket: Option<&'a str> },
+}
+
+/// A slot that a client has read by SQL.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotRead {
+    /// That of the slot's holder.
+    pub token: u64,
+    /// An encoded write set that moves and frees the slot, for when the client has the rows.
+    pub advance: Vec<u8>,
 }
 
 /// The settings by which the bytes of a statement become its tokens.

@@ -85,10 +85,7 @@ impl Replicator {
     }
 
     /// Like [`commit`](Self::commit), for a write set that a backend makes on its own account.
-    pub(crate) async fn commit_for_backend(
-        &self,
-        write_set: Bytes,
-    ) -> Result<Verdict, CommitError> {
+    pub async fn commit_for_backend(&self, write_set: Bytes) -> Result<Verdict, CommitError> {
         let manner = Manner { writes: Writes::Locked, patient_until: Duration::ZERO };
         self.commit_under_locks(write_set, manner, None, None).await
     }

@@ -136,3 +136,28 @@ fn a_copy_of_a_slot_has_what_its_source_had_yet_to_confirm() {
     root.run("SELECT pg_drop_replication_slot('first'), pg_drop_replication_slot('second')");
     assert_eq!(take_changes(&root), [insert_of(2)]);
 }
+
+#[test]
+fn a_new_slot_does_not_wait_for_a_command_that_waits_for_readers() {
+    let group = Group::start(1);
+    group.run(&format!("{BOOKING}; CREATE INDEX by_buyer ON booking (buyer)"));
+    let (reader, dropper, watcher) = (group.superuser(1), group.session(1), group.superuser(1));
+    reader.run("BEGIN; TABLE booking");
+    let dropping = dropper.send("DROP INDEX CONCURRENTLY by_buyer");
+    let waits = "SELECT FROM pg_locks, interlock.jobs WHERE NOT granted";
+    wait_until("it waits for the reader", || !watcher.run(waits).is_empty());
+    create_slot(&watcher, "warehouse", "test_decoding");
+    assert!(!dropping.is_answered());
+    reader.run("COMMIT");
+    dropping.wait().unwrap();
+}
+
+#[test]
+fn a_consumer_makes_its_temporary_slot_again_through_another_member() {
+    let group = Group::start(2);
+    for member in [1, 2, 1, 2] {
+        let create = "CREATE_REPLICATION_SLOT warehouse TEMPORARY LOGICAL test_decoding";
+        let replies = Consumer::connect(&group, member).0.query(create);
+        assert!(replies.contains("C:CREATE_REPLICATION_SLOT"), "{replies}");
+    }
+}

@@ -7,6 +7,7 @@ use pgrx::pg_sys;
 
 /// Runs a migration in the applier's transaction.
 pub fn run(sql: &str) {
+    crate::schema::replay::at_commit::note_change();
     // SAFETY: a transaction is running, and that role cannot be dropped.
     let first_role = unsafe {
         let name = pg_sys::GetUserNameFromId(pg_sys::BOOTSTRAP_SUPERUSERID.into(), false);

@@ -11,7 +11,6 @@ use crate::capture::transaction::seal::{self, Sealed};
 use crate::capture::transaction::statement::{self, IN_UTILITY, LAST};
 use crate::data::position;
 use crate::locks::{self, last_holders, owed, patience, undecided, unlocked};
-use crate::pg::compat;
 use crate::pg::error::{self, refuse};
 use crate::schema::claims::{named_tables, outdated_plans, renames, table_locks};
 use crate::write_set;
@@ -129,13 +128,10 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
 /// # Safety
 /// As for [`error::jump`].
 pub unsafe fn roll_back() {
-    // SAFETY: as the caller promises. No query string means a Sync or a FunctionCall.
+    let audience =
+        if statement::is_ready_next() { error::Audience::Nobody } else { error::Audience::Client };
+    // SAFETY: as the caller promises.
     unsafe {
-        let is_ready_next = pg_sys::debug_query_string.is_null()
-            || LAST.get().is_simple
-            || compat::next_message() == Some(b'S');
-        let audience =
-            if is_ready_next { error::Audience::Nobody } else { error::Audience::Client };
         error::jump(error::sqlstate(HAND_OFF_SQLSTATE), c"transaction was handed off", audience);
     }
 }

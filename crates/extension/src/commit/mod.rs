@@ -19,7 +19,8 @@ use crate::{schema, sequences, session};
 
 /// Commits the client's transaction, and returns whether it was handed off.
 /// The caller must then [roll it back](hand_off::roll_back).
-pub fn run() -> bool {
+/// `move_slots` is told beforehand whether it will be.
+pub fn run(move_slots: fn(bool)) -> bool {
     advisory::on_commit_begun();
     // First what rules a commit out, before any more locks are taken for it.
     transaction::caught_conflicts::check();
@@ -29,7 +30,9 @@ pub fn run() -> bool {
     schema::claims::before_commit();
     schema::claims::weak_locks::claim();
     session::before_commit();
-    if !hand_off::is_needed() {
+    let is_needed = hand_off::is_needed();
+    move_slots(is_needed);
+    if !is_needed {
         transaction::read_committed::release_snapshot();
         session::before_local_commit();
     } else if statement::is_in_procedure()

@@ -13,7 +13,7 @@ use pgrx::{FromDatum, IntoDatum, pg_guard};
 
 use super::read::Reading;
 use super::store::View;
-use super::{holders, messages, slot_table, slots};
+use super::{holders, messages, slot_table, slots, taken};
 use crate::capture::transaction;
 use crate::data::position;
 use crate::locks::unlocked;
@@ -142,6 +142,11 @@ fn caller() -> Holder {
     holders::new(local_ids::pids::own().map_or(0, ClientPid::get))
 }
 
+/// All calls of a transaction hold a slot as one.
+fn caller_of(name: &str) -> Holder {
+    taken::holder(name).unwrap_or_else(caller)
+}
+
 #[pg_guard]
 unsafe extern "C-unwind" fn list_slots(call: FunctionCallInfo) -> Datum {
     // SAFETY: PostgreSQL made the call record, and the function returns all its rows at once.
@@ -151,7 +156,7 @@ unsafe extern "C-unwind" fn list_slots(call: FunctionCallInfo) -> Datum {
     }
     // The slots are rows of the group's database. Elsewhere a monitor would take it that there are none.
     crate::pg::databases::refuse_in_maintenance("pg_get_replication_slots");
-    for (name, slot) in slot_table::read(&View::newest()) {
+    for (name, slot) in slots::read_after_calls() {
         let (mut row, confirmed) = (rows.empty_row(), lsn_datum(slot.confirmed));
         row.set("slot_name", name_datum(&name));
         row.set("plugin", name_datum(&slot.plugin));
@@ -251,9 +256,13 @@ unsafe extern "C-unwind" fn advance_slot(call: FunctionCallInfo) -> Datum {
         return unsafe { pg_sys::pg_replication_slot_advance(call) };
     }
     let (name, wanted) = (arguments.name(0), arguments.lsn(1).unwrap_or_default());
-    let confirmed = slots::take(name, caller()).confirmed;
+    let holder = caller_of(name);
+    let confirmed = slots::take(name, holder).confirmed.max(taken::reached(name));
     let reached = wanted.position().min(View::newest().end().unwrap_or_default()).max(confirmed);
-    slots::confirm(name, reached, true);
+    match reached > confirmed {
+        true => taken::note(name, holder, reached, false),
+        false => slots::release(name),
+    }
     if wanted.position() < confirmed {
         let least = Lsn::end_of(confirmed);
         let message = format!("cannot advance replication slot to {wanted}, minimum is {least}");
@@ -276,9 +285,11 @@ unsafe extern "C-unwind" fn changes(call: FunctionCallInfo) -> Datum {
     // SAFETY: PostgreSQL made the call record, for a function that returns rows.
     let rows = unsafe { ResultRows::begin(call) };
     let (name, options) = (arguments.name(0), arguments.options(3));
-    let mut reading = Reading::start(name.into(), Position(0), options, caller());
+    let holder = caller_of(name);
+    let mut reading = Reading::start(name.into(), taken::reached(name), options, holder, None);
+    let start = reading.reader.position();
     if reading.reader.is_binary() && !takes_binary {
-        slots::confirm(name, Position(0), true);
+        slots::release(name);
         refuse(
             "cannot return this plugin's output as text",
             "Use the function for binary changes.",
@@ -288,7 +299,7 @@ unsafe extern "C-unwind" fn changes(call: FunctionCallInfo) -> Datum {
     reading.reader.end_at(arguments.lsn(1).map_or(end, |it| it.position().min(end)));
     let count_max = arguments.get(2).map(|it| i64::from(it.value() as i32)).filter(|&it| it != 0);
     let (mut row, mut count) = (rows.empty_row(), 0);
-    reading.read(&mut Vec::new(), |reader: &Reader, messages| {
+    let read = reading.read(&mut Vec::new(), |reader: &Reader, messages| {
         for Message { lsn, xid, data } in stream::read(&std::mem::take(messages)).flatten() {
             row.set("lsn", Some(lsn.0.into()));
             row.set("xid", Some(xid.into()));
@@ -299,7 +310,11 @@ unsafe extern "C-unwind" fn changes(call: FunctionCallInfo) -> Datum {
         }
         reader.is_in_commit() || count_max.is_none_or(|max| count < max)
     });
-    slots::confirm(name, if consumes { reading.reader.position() } else { Position(0) }, true);
+    match reading.reader.position() {
+        end if consumes && end > start && read.is_ok() => taken::note(name, holder, end, count > 0),
+        _ => slots::release(name),
+    }
+    super::or_fail(read);
     Datum::null()
 }
 

@@ -1,6 +1,6 @@
 //! Who is using a slot, and whether that session is still there.
 //!
-//! A holder keeps a local lock on its token, so its own member knows. The others go by whether they
+//! A holder keeps a local lock on its token, or its gateway keeps the token, so its own member knows. The others go by whether they
 //! hear from that member. A wrong guess does no harm: a reader whose slot has been taken stops.
 
 use std::ffi::CString;
@@ -10,9 +10,19 @@ use interlock_changes::slot::Holder;
 use interlock_writeset::MemberId;
 use pgrx::pg_sys::{self, LOCKTAG};
 
+use super::taken;
 use crate::pg::backend::random;
-use crate::pg::catalog;
 use crate::pg::settings::{MEMBER_ID, is_client};
+use crate::pg::{catalog, link};
+use crate::session::local_ids::pids;
+use interlock_link::{Answer, Ask, SessionAsk};
+
+/// Set in the token of an SQL function's call.
+const CALL_BIT: u64 = 1;
+
+pub fn is_call(holder: Holder) -> bool {
+    holder.token & CALL_BIT != 0
+}
 
 pub fn this_member() -> MemberId {
     MemberId(MEMBER_ID.get() as _)
@@ -21,7 +31,8 @@ pub fn this_member() -> MemberId {
 /// A new holder, which lasts as long as this backend. A client's is pooled, so there it lasts as long
 /// as the transaction.
 pub fn new(pid: i32) -> Holder {
-    let holder = Holder { member: this_member(), pid, token: random() };
+    let token = random() & !CALL_BIT | if is_client() { CALL_BIT } else { 0 };
+    let holder = Holder { member: this_member(), pid, token };
     // SAFETY: the tag is copied.
     unsafe { pg_sys::LockAcquire(&tag(holder), pg_sys::ExclusiveLock as _, !is_client(), false) };
     holder
@@ -35,7 +46,8 @@ pub fn end(holder: Holder) {
 
 pub fn is_own(holder: Holder) -> bool {
     holder.member == this_member()
-        && crate::pg::compat::is_lock_held(&tag(holder), pg_sys::ExclusiveLock as _)
+        && (crate::pg::compat::is_lock_held(&tag(holder), pg_sys::ExclusiveLock as _)
+            || taken::is_holder(holder))
 }
 
 /// A holder on another member counts as gone once that member has been silent for `silence_max`.
@@ -56,7 +68,14 @@ pub fn is_alive(holder: Holder, silence_max: Duration) -> bool {
             != pg_sys::LockAcquireResult::LOCKACQUIRE_NOT_AVAIL
             && pg_sys::LockRelease(&tag, mode, false)
     };
-    !is_free || is_own(holder)
+    !is_free || is_own(holder) || is_kept_by_gateway(holder)
+}
+
+/// The gateway keeps a token before its lock ends, so this must be asked second. A client does not wait for itself.
+fn is_kept_by_gateway(holder: Holder) -> bool {
+    is_call(holder)
+        && pids::own().is_none_or(|own| own.get() != holder.pid)
+        && link::ask(&Ask::Sessions(SessionAsk::KeepsSlot(holder.token))) == Answer::KeepsSlot(true)
 }
 
 /// SQL cannot take a lock of this type.

@@ -4,6 +4,7 @@ mod describe;
 mod functions;
 mod holders;
 pub mod messages;
+pub mod publications;
 mod read;
 pub mod record;
 mod requests;
@@ -11,6 +12,7 @@ pub mod rows;
 pub mod slot_table;
 mod slots;
 mod store;
+pub mod taken;
 
 pub use functions::install;
 use interlock_changes::schema::Name;

@@ -2,13 +2,14 @@
 
 use interlock_changes::slot::Holder;
 use interlock_feed::record::Value;
-use interlock_feed::table::TypeNames;
+use interlock_feed::table::{Table, TypeNames};
 use interlock_feed::{Database, Lsn, Options, Reader};
 use interlock_writeset::Position;
 use pgrx::pg_sys::{self, Oid};
 use pgrx::{IntoDatum, PgSqlErrorCode};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use super::rows::MONEY_LOCALE;
 use super::store::View;
 use super::{describe, or_fail, slot_table, slots};
 use crate::data::position;
@@ -18,11 +19,15 @@ use crate::pg::error::fail;
 use crate::pg::tree::{c_text, word};
 
 /// Row filters are written as SQL under these settings, and read under them.
-pub const FILTER_SETTINGS: [(&str, &str); 3] = [
-    ("search_path", "pg_catalog, pg_temp"),
-    ("standard_conforming_strings", "on"),
-    ("array_nulls", "on"),
-];
+pub fn filter_settings(has_money: bool) -> &'static [(&'static str, &'static str)] {
+    const ALL: &[(&str, &str)] = &[
+        MONEY_LOCALE,
+        ("search_path", "pg_catalog, pg_temp"),
+        ("standard_conforming_strings", "on"),
+        ("array_nulls", "on"),
+    ];
+    if has_money { ALL } else { &ALL[1..] }
+}
 
 /// The row filters that this backend has run, by their text.
 static FILTERS: Local<FxHashMap<String, pg_sys::SPIPlanPtr>> =
@@ -31,11 +36,21 @@ static FILTERS: Local<FxHashMap<String, pg_sys::SPIPlanPtr>> =
 pub struct Reading {
     pub name: String,
     pub reader: Reader,
+    /// It has ended the reading, and the consumer has yet to be told.
+    pub failure: Option<interlock_feed::Error>,
+    /// The consumer's `lc_monetary`, unless that is this session's.
+    money_locale: Option<String>,
 }
 
 impl Reading {
     /// Takes a slot, to read what follows both its confirmed position and `after`.
-    pub fn start(name: String, after: Position, options: Options, holder: Holder) -> Self {
+    pub fn start(
+        name: String,
+        after: Position,
+        options: Options,
+        holder: Holder,
+        money_locale: Option<String>,
+    ) -> Self {
         if after > position::visible() {
             let message = format!(
                 "requested starting point {} is ahead of the group's position {}",
@@ -47,8 +62,8 @@ impl Reading {
         let slot = slots::take(&name, holder);
         let reader = Reader::new(&slot.plugin, options, slot.confirmed.max(after));
         let reader = reader.and_then(|it| it.check(&mut View::newest()).map(|()| it));
-        let reader = or_fail(reader.inspect_err(|_| slots::confirm(&name, slot.confirmed, true)));
-        Self { name, reader }
+        let reader = or_fail(reader.inspect_err(|_| slots::release(&name)));
+        Self { name, reader, failure: None, money_locale }
     }
 
     /// Appends to a stream of messages for as long as `goes_on` says after each step. Returns whether
@@ -57,16 +72,19 @@ impl Reading {
         &mut self,
         messages: &mut Vec<u8>,
         mut goes_on: impl FnMut(&Reader, &mut Vec<u8>) -> bool,
-    ) -> bool {
-        let (mut view, memory) = (View::newest(), Scratch::new());
+    ) -> interlock_feed::Result<bool> {
+        let mut view = View::newest();
         // Only its holder advances a slot, and never past its reader. So the view lacks nothing.
         slots::held(&self.name, slot_table::read(&view).remove(&self.name));
-        or_fail(self.reader.check(&mut view));
-        let mut has_more = true;
-        while memory.run(|| {
-            has_more = or_fail(self.reader.step(&mut view, messages));
-            has_more && goes_on(&self.reader, messages)
-        }) {}
+        self.reader.check(&mut view)?;
+        let (memory, mut has_more) = (Scratch::new(), Ok(true));
+        let locale = self.money_locale.as_deref().map(|it| ("lc_monetary", it));
+        catalog::with_settings(locale.as_slice(), || {
+            while memory.run(|| {
+                has_more = self.reader.step(&mut view, messages);
+                has_more == Ok(true) && goes_on(&self.reader, messages)
+            }) {}
+        });
         memory.free();
         has_more
     }
@@ -76,6 +94,10 @@ impl Database for View {
     fn batch_after(&mut self, position: Position) -> Option<(Position, i64, Vec<u8>)> {
         View::batch_after(self, position)
             .map(|(heading, batch)| (heading.end, heading.pieces, batch))
+    }
+
+    fn end(&mut self) -> Position {
+        View::end(self).unwrap_or_default()
     }
 
     fn piece(&mut self, id: i64, number: u32) -> Vec<u8> {
@@ -98,17 +120,24 @@ impl Database for View {
         word(unsafe { pg_sys::timestamptz_to_str(time) }).into()
     }
 
-    fn has_publication(&mut self, name: &str) -> bool {
-        // SAFETY: any name may be looked up.
-        unsafe { pg_sys::get_publication_oid(c_text(name), true) != Oid::INVALID }
+    fn money(&mut self, amount: i64) -> String {
+        // SAFETY: that function takes such a number, and returns a C string.
+        word(unsafe { pg_sys::OidOutputFunctionCall(pg_sys::F_CASH_OUT.into(), amount.into()) })
+            .into()
     }
 
-    fn passes(&mut self, filter: &str, row: &[Value]) -> bool {
+    fn publication(&mut self, name: &str) -> Option<u32> {
+        // SAFETY: any name may be looked up.
+        let oid = unsafe { pg_sys::get_publication_oid(c_text(name), true) };
+        (oid != Oid::INVALID).then(|| oid.to_u32())
+    }
+
+    fn passes(&mut self, table: &Table, filter: &str, row: &[Value]) -> bool {
         let texts =
             row.iter().map(|it| if let Value::Text(text) = it { Some(*text) } else { None });
         let mut row = texts.collect::<Vec<_>>().into_datum().expect("a list is never null");
         // SAFETY: a filter takes one `text[]`, and returns one boolean that is not null.
-        catalog::with_settings(&FILTER_SETTINGS, || unsafe {
+        catalog::with_settings(filter_settings(!table.money().is_empty()), || unsafe {
             pg_sys::SPI_connect();
             let plan = FILTERS.with(|all| all.get(filter).copied()).unwrap_or_else(|| {
                 let plan = pg_sys::SPI_prepare(c_text(filter), 1, &mut { pg_sys::TEXTARRAYOID });

@@ -4,16 +4,14 @@ use std::rc::Rc;
 
 use interlock_changes::history::History;
 use interlock_changes::schema::Schema;
-use interlock_changes::slot::Stage;
 use interlock_feed::Recorder;
 use interlock_feed::record::Record;
 use interlock_feed::table::Table;
-use interlock_writeset::{Position, codec};
+use interlock_writeset::Position;
 use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, Oid};
 
-use super::store::{self, View};
-use super::{describe, slot_table};
+use super::{describe, slot_table, store};
 use crate::data::position;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Memo};
@@ -77,7 +75,7 @@ pub fn note_history(history: &History) {
 pub(super) fn table(oid: Oid) -> (Rc<(Table, Vec<u8>)>, u32) {
     let described = DESCRIPTIONS.get(oid, || {
         let table = describe::table(oid);
-        let encoded = codec::encode(&table);
+        let encoded = table.encode();
         Rc::new((table, encoded))
     });
     let number = with(|it| it.recorder.table(&described.1));
@@ -128,14 +126,12 @@ pub fn finish(upto: Position) {
     }
 }
 
-/// Has the transaction applied again if a slot needs what it has not recorded. A new slot waits for the
-/// jobs that began before it, which spares them this.
+/// Has the transaction applied again if a slot needs what it has not recorded. That takes a job with a history
+/// whose trial began between the drop of the last slot and the making of the next.
 fn check_unneeded() {
     // SAFETY: a transaction is running.
     unsafe { pg_sys::AcceptInvalidationMessages() };
-    if slot_table::needs_commits()
-        && slot_table::read(&View::newest()).values().any(|it| it.stage == Stage::Ready)
-    {
+    if slot_table::needs_commits() {
         let message = "could not record a commit that began before a replication slot was made";
         fail(PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE, message);
     }

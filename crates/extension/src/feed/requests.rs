@@ -73,8 +73,10 @@ fn answer(request: Request) -> Vec<u8> {
         }
         Request::Find { name } => drop(slots::existing(&name, slots::find(&name))),
         Request::Drop { name, waits } => slots::drop(&name, waits),
-        Request::Start { name, after, options, pid } => {
-            return codec::encode(&keep(Reading::start(name, after, options, command_holder(pid))));
+        Request::Start { name, after, options, money_locale, pid } => {
+            let holder = command_holder(pid);
+            let reading = Reading::start(name, after, options, holder, Some(money_locale));
+            return codec::encode(&keep(reading));
         }
         Request::Read => return read(),
         Request::Confirm(position) => confirm(SLOT.with(|it| it.clone()), position, false),
@@ -106,9 +108,12 @@ fn read() -> Vec<u8> {
     let (mut reading, mut messages) =
         (READING.with(Option::take).expect("it has started"), Vec::new());
     let began = Instant::now();
-    let has_more = reading.read(&mut messages, |_, messages| {
+    super::or_fail(reading.failure.take().map_or(Ok(()), Err));
+    let read = reading.read(&mut messages, |_, messages| {
         messages.len() < PORTION_BYTES_MIN && began.elapsed() < READ_TIME_MAX
     });
+    // The consumer gets the commits before a failure, and that with its next read.
+    let has_more = read.map_err(|error| reading.failure = Some(error)).unwrap_or(true);
     let position = keep(reading);
     codec::encode(&Portion { messages: &messages, position, has_more })
 }

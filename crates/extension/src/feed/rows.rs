@@ -13,11 +13,17 @@ use crate::pg::sys;
 /// A row with more text would not fit in a value of PostgreSQL's on its way out. Consumers stop at it.
 const ROW_BYTES_MAX: usize = 512 << 20;
 
+/// Amounts are recorded under this setting, and each reader writes them in its consumer's locale.
+pub const MONEY_LOCALE: (&str, &str) = ("lc_monetary", "C");
+
 /// Records the rows of one table, for one applier.
 pub struct RowRecorder {
     number: u32,
     columns: Vec<Column>,
     has_full_identity: bool,
+    has_money: bool,
+    /// The group has a format in which an unreadable row names its table.
+    is_supplemented: bool,
     /// Whether to expect that a value has no text, which costs a subtransaction for each row.
     is_wary: bool,
 }
@@ -46,7 +52,8 @@ impl RowRecorder {
     /// The current memory context must outlive the result.
     pub fn open(table: Oid, is_wary: bool) -> Self {
         let (described, number) = record::table(table);
-        let described = &described.0.relation;
+        let is_supplemented = described.0.supplement.is_some();
+        let (has_money, described) = (!described.0.money().is_empty(), &described.0.relation);
         let columns = described.columns.iter().map(|column| {
             let (mut function, mut output) = Default::default();
             // SAFETY: these fill in their last arguments.
@@ -58,7 +65,7 @@ impl RowRecorder {
             Column { at, output, is_identity }
         });
         let (columns, has_full_identity) = (columns.collect(), described.has_full_identity());
-        Self { number, columns, has_full_identity, is_wary }
+        Self { number, columns, has_full_identity, has_money, is_supplemented, is_wary }
     }
 
     fn has_identity(&self) -> bool {
@@ -97,7 +104,7 @@ impl RowRecorder {
     ) {
         let mut row = Row { table: self.number, action, old: None, new: None };
         let columns = &mut self.columns;
-        let render = || {
+        let mut render = || {
             row.old = old.map(|old| {
                 let value =
                     |it: &mut Column| if it.is_identity { it.value(old) } else { Value::Null };
@@ -110,6 +117,11 @@ impl RowRecorder {
                 columns.iter_mut().map(value).collect()
             });
         };
+        let has_money = self.has_money;
+        let render = || match has_money {
+            true => crate::pg::catalog::with_settings(&[MONEY_LOCALE], render),
+            false => render(),
+        };
         let mut failure = None;
         match self.is_wary {
             true => failure = Subtransaction::attempt(|_undone| with_portable_output(render)).err(),
@@ -120,7 +132,13 @@ impl RowRecorder {
             values.map(|it| if let Value::Text(text) = it { text.len() } else { 0 }).sum();
         let failure =
             failure.as_deref().or((bytes > ROW_BYTES_MAX).then_some("a row is too large"));
-        record::push(&failure.map_or(Record::Row(row), Record::Unreadable));
+        record::push(&match failure {
+            None => Record::Row(row),
+            Some(why) if self.is_supplemented => {
+                Record::UnreadableRow { table: self.number, action, why }
+            }
+            Some(why) => Record::Unreadable(why),
+        });
     }
 }
 

@@ -1,5 +1,6 @@
 //! Makes, takes, advances and drops slots. Each step reads a slot, and commits its next state through the log.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use interlock_changes::slot::{Holder, Slot, Stage};
@@ -11,10 +12,10 @@ use pgrx::PgSqlErrorCode::*;
 use pgrx::pg_sys::panic::ErrorReport;
 
 use super::store::View;
-use super::{holders, or_fail, slot_table};
+use super::{holders, or_fail, slot_table, taken};
 use crate::data::position;
 use crate::pg::error::{fail, raise};
-use crate::pg::{catalog, link};
+use crate::pg::link;
 
 /// Every change to a slot reads them all. One more gets `53400`.
 const SLOTS_MAX: usize = 100;
@@ -26,6 +27,9 @@ const HOLDER_PATIENCE: Duration = Duration::from_secs(3);
 /// slot after the longer. That is enough for members to route around a broken link.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 const UNWANTED_SILENCE_MAX: Duration = Duration::from_secs(15);
+
+/// How long a list of the slots waits for a call's slot to move.
+const CALL_PATIENCE: Duration = Duration::from_secs(1);
 
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 
@@ -60,8 +64,7 @@ fn change_from(
         let alone = slot_table::affects_recording(old.as_ref(), new.as_ref())
             || new.as_ref().is_some_and(|it| it.stage == Stage::Creating);
         let changes = &codec::encode(&Change::Slot(name, new.clone()));
-        let (mut claims, newest) = (vec![Claim::exclusive(keys::slot(name))], position::newest());
-        claims.push(Claim::shared(keys::all_slots()));
+        let (mut claims, newest) = (Vec::from(claims(name)), position::newest());
         claims.extend(source.map(|it| Claim::shared(keys::slot(it))));
         let set = WriteSet { snapshot, newest, claims, alone, changes, ..WriteSet::default() };
         if commits(&set) {
@@ -69,6 +72,51 @@ fn change_from(
         }
         pause();
     }
+}
+
+/// What every change to a slot claims.
+pub fn claims(name: &str) -> [Claim; 2] {
+    [Claim::exclusive(keys::slot(name)), Claim::shared(keys::all_slots())]
+}
+
+/// The next state of a slot that this backend holds, for a commit that comes later.
+pub struct Advance {
+    /// Its present state was read at this position.
+    pub since: Position,
+    pub slot: Slot,
+}
+
+impl Advance {
+    /// Moves and frees the slot, unless it is no longer this backend's.
+    pub fn of(name: &str, position: Position) -> Option<Self> {
+        let since = position::visible();
+        let old = find(name).filter(|it| it.holder.is_some_and(holders::is_own))?;
+        let slot = Slot { confirmed: old.confirmed.max(position), holder: None, ..old };
+        Some(Self { since, slot })
+    }
+
+    pub fn write_set(self, name: &str) -> Vec<u8> {
+        let changes = &codec::encode(&Change::Slot(name, Some(self.slot)));
+        let (snapshot, newest, claims) = (self.since, position::newest(), claims(name).into());
+        codec::encode(&WriteSet { snapshot, newest, claims, changes, ..WriteSet::default() })
+    }
+}
+
+/// The slots, once those that other sessions' calls now hold are free, or have been held for long. A call
+/// is answered just before its slot moves, and its client may look through another connection.
+pub fn read_after_calls() -> BTreeMap<String, Slot> {
+    let (began, mut slots) = (Instant::now(), slot_table::read(&View::newest()));
+    let ready = slots.values().filter(|it| it.stage == Stage::Ready).filter_map(|it| it.holder);
+    let calls: Vec<_> = ready.filter(|&it| holders::is_call(it) && !holders::is_own(it)).collect();
+    let is_awaited = |slot: &Slot| slot.holder.is_some_and(|it| calls.contains(&it));
+    while slots.values().any(is_awaited) && began.elapsed() < CALL_PATIENCE {
+        pause();
+        slots = slot_table::read(&View::newest());
+    }
+    for (name, slot) in slots.iter_mut().filter(|it| it.1.holder.is_some_and(taken::is_holder)) {
+        (slot.confirmed, slot.holder) = (slot.confirmed.max(taken::reached(name)), None);
+    }
+    slots
 }
 
 pub fn find(name: &str) -> Option<Slot> {
@@ -158,6 +206,7 @@ fn check_new(name: &str, old: Option<Slot>) {
 /// it from advancing first, so no member has trimmed what the copy needs.
 pub fn copy(source: &str, name: &str, plugin: Option<&str>) -> Position {
     plugin.into_iter().for_each(|it| or_fail(interlock_feed::check_plugin(it)));
+    read_after_calls();
     let copy = change_from(name, Some(source), |old| {
         let slot = usable(source, find(source));
         if slot.stage == Stage::Creating {
@@ -166,7 +215,8 @@ pub fn copy(source: &str, name: &str, plugin: Option<&str>) -> Position {
         }
         check_new(name, old);
         let plugin = plugin.map_or(slot.plugin, Into::into);
-        Some(Slot { plugin, is_temporary: false, holder: None, ..slot })
+        let confirmed = slot.confirmed.max(taken::reached(source));
+        Some(Slot { plugin, confirmed, is_temporary: false, holder: None, ..slot })
     });
     copy.expect("it was just made").confirmed
 }
@@ -174,17 +224,24 @@ pub fn copy(source: &str, name: &str, plugin: Option<&str>) -> Position {
 /// Makes a slot without a starting point. Every commit that a later snapshot misses will be recorded.
 pub fn create(name: &str, plugin: &str, is_temporary: bool, holder: Holder) {
     or_fail(interlock_feed::check_plugin(plugin));
+    // The holder of a temporary slot may have just left another member, which has yet to say so.
+    let began = Instant::now();
+    while without_dead_holder(find(name), SILENCE_MAX)
+        .is_some_and(|it| it.is_temporary && it.holder.is_some_and(|it| !holders::is_own(it)))
+        && began.elapsed() < HOLDER_PATIENCE
+    {
+        pause();
+    }
     change(name, |old| {
         check_new(name, old);
         let (plugin, stage, confirmed) = (plugin.into(), Stage::Creating, position::visible());
         Some(Slot { plugin, stage, confirmed, is_temporary, holder: Some(holder) })
     });
     await_untold_commits();
-    await_open_jobs();
 }
 
 /// After this, every write set that commits has its history. One that was encoded before its backend knew of
-/// a slot loses to this one, which gives way to them until none has come for a while.
+/// a slot loses to this one, which gives way to them until none has come for a while. It waits for such a job.
 fn await_untold_commits() {
     let is_first = !slot_table::read(&View::newest()).values().any(|it| it.stage == Stage::Ready);
     loop {
@@ -200,17 +257,6 @@ fn await_untold_commits() {
 
 pub(super) fn commits(set: &WriteSet) -> bool {
     link::ask_for_commit(&Ask::Commit(&codec::encode(set))) == Answer::Verdict(Verdict::Commit)
-}
-
-/// Waits for the jobs that are open now, whose workers may have begun without recording.
-fn await_open_jobs() {
-    let sql = c"SELECT json_array_elements(interlock.status()->'replication'->'jobs')->>'id'";
-    let mut awaited = catalog::query(sql, &[]);
-    while !awaited.is_empty() {
-        pause();
-        let open = catalog::query(sql, &[]);
-        awaited.retain(|job| open.contains(job));
-    }
 }
 
 /// Has a new slot begin after a snapshot's position. Returns a position with the same commits after it.
@@ -244,11 +290,19 @@ pub fn confirm(name: &str, position: Position, releases: bool) {
     });
 }
 
+/// Frees a slot after a call that has not moved it, unless an earlier call of the transaction has.
+pub fn release(name: &str) {
+    if taken::holder(name).is_none() {
+        confirm(name, Position(0), true);
+    }
+}
+
 pub fn drop(name: &str, waits: bool) {
     change_unheld(name, waits, |old| {
         existing(name, old);
         None
     });
+    taken::forget(name);
 }
 
 /// Frees the slots whose holders have gone, and fails those that hold back too much.

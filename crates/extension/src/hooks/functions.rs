@@ -51,6 +51,8 @@ hook!(
             session::on_role_access(access, object);
         }
         #[lane(skips = NotAdmitted)]
+        crate::feed::publications::on_object_access(catalog);
+        #[lane(skips = NotAdmitted)]
         schema::on_object_access(access, catalog, object, part);
     }
 );

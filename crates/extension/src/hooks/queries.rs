@@ -168,7 +168,10 @@ pub(super) unsafe extern "C-unwind" fn process_utility(
             sandbox::before_utility();
             locks::owed::flush();
             // The session goes outside, so that its barrier comes before the statement takes any lock.
-            session::around_utility(&utility, || schema::run(&utility));
+            session::around_utility(&utility, || {
+                crate::feed::publications::before_statement(utility.tag());
+                schema::run(&utility);
+            });
             // A follower's debts last until the hand-off, so that it can roll back without them.
             if !convoy::is_following() {
                 locks::owed::settle();

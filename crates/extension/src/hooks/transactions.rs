@@ -66,7 +66,8 @@ hook!(
             session::notify::queue_as_sender();
         }
         #[lane(instead = false)]
-        let is_handed_off = is_committing && is_client() && commit::run();
+        let is_handed_off =
+            is_committing && is_client() && commit::run(crate::feed::taken::before_commit);
         if is_committing && !is_handed_off {
             if !is_client() && is_background() {
                 #[lane(skips = NotAdmitted)]
@@ -218,6 +219,8 @@ hook!(
             row_locks::roll_back_to(id);
             #[lane(skips = NotAdmitted)]
             schema::on_savepoint_rollback(id);
+            #[lane(skips = NotAdmitted)]
+            crate::feed::taken::on_savepoint_rollback(id);
             #[lane(skips = NotAdmitted)]
             schema::record::interrupted::on_unknown_error();
             #[lane(skips = NotAdmitted)]

@@ -11,6 +11,7 @@ use crate::capture::transaction::order::{self, Need};
 use crate::capture::transaction::{self, PIECE_BYTES};
 use crate::data::table::{Table, Tuple, Version};
 use crate::data::values::Purpose;
+use crate::data::{last_change, position};
 use crate::pg::allocation::append;
 use crate::pg::backend::Scratch;
 use crate::pg::catalog::{self, Class};
@@ -89,6 +90,7 @@ fn count_of(runs: &[(Oid, Run)]) -> u64 {
 
 fn tell(runs: &[(Oid, Run)]) {
     order::count_changes(count_of(runs));
+    check_identities(runs);
     // SAFETY: the transaction has written these versions, and still holds their tables.
     // Fetching a TOASTed value needs a snapshot to be active.
     unsafe {
@@ -96,6 +98,40 @@ fn tell(runs: &[(Oid, Run)]) {
         pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
         claim_spelled_by(|| encode(runs, read, transaction::push_weighing));
         pg_sys::PopActiveSnapshot();
+    }
+}
+
+/// PostgreSQL has checked each update and delete against the publications of its time, and the feed goes by those
+/// of the commit. So one that has come in between must not find a write without the old row that it needs.
+fn check_identities(runs: &[(Oid, Run)]) {
+    let command = |write: Write| match write.new {
+        Some(_) => pg_sys::CmdType::CMD_UPDATE,
+        None => pg_sys::CmdType::CMD_DELETE,
+    };
+    let with_old = runs.iter().filter(|it| it.1.first.old.is_some());
+    let writes: indexmap::IndexSet<_> = with_old.map(|it| (it.0, command(it.1.first))).collect();
+    for (table, command) in writes {
+        let checked_at = position::visible();
+        // SAFETY: the transaction still holds the table.
+        let has_identity = unsafe {
+            pg_sys::AcceptInvalidationMessages();
+            let relation = pg_sys::relation_open(table, pg_sys::NoLock as _);
+            if last_change::of_schema() > position::of_transaction() {
+                pg_sys::CheckCmdReplicaIdentity(relation, command);
+            }
+            let has_identity = (*(*relation).rd_rel).relreplident as u8
+                == pg_sys::REPLICA_IDENTITY_FULL
+                || pg_sys::RelationGetReplicaIndex(relation) != Oid::INVALID;
+            pg_sys::relation_close(relation, pg_sys::NoLock as _);
+            has_identity
+        };
+        if !has_identity {
+            transaction::claim_from(
+                checked_at,
+                Claim::shared(keys::PUBLICATIONS),
+                "pg_publication",
+            );
+        }
     }
 }
 

@@ -14,7 +14,7 @@ use interlock_writeset::codec::as_bytes;
 pub use options::Options;
 use serde::{Deserialize, Serialize};
 
-use crate::record::Row;
+use crate::record::{Action, Row};
 use crate::table::Table;
 use crate::{Database, Error, Lsn, Result};
 
@@ -51,6 +51,21 @@ pub trait Plugin {
     fn truncate(&mut self, truncation: &Truncation, out: &mut Output) -> Result<()>;
     fn message(&mut self, message: LogicalMessage, out: &mut Output) -> Result<()>;
     fn commit(&mut self, out: &mut Output);
+
+    /// Whether the consumer may be sent such a change, whatever its values are.
+    fn wants(&mut self, _: &Rc<Table>, _: Action, _: &mut dyn Database) -> Result<bool> {
+        Ok(true)
+    }
+
+    /// What the consumer gets of a row, which then goes to [`Self::row`] with its amounts in the consumer's locale.
+    fn select<'a>(
+        &mut self,
+        _: &Rc<Table>,
+        row: Row<'a>,
+        _: &mut dyn Database,
+    ) -> Result<Option<Row<'a>>> {
+        Ok(Some(row))
+    }
 
     fn is_binary(&self) -> bool {
         false

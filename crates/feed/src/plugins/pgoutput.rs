@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use super::{Options, Output, Plugin, Truncation};
 use crate::command::parse_names;
 use crate::record::{Action, Row, Value};
-use crate::table::{Column, Publication, Relation, Table};
+use crate::table::{Column, Publication, Relation, Supplement, Table};
 use crate::{Database, Error, Result};
 
 const VERSION_MAX: u32 = 4;
@@ -118,7 +118,7 @@ impl Route {
         let Some(filters) = filters.filter(|all| !all.is_empty()) else { return Some(row) };
         let mut passes = |values: &Vec<Value>| {
             let values: Vec<_> = self.sources.iter().map(|&at| values[at]).collect();
-            filters.iter().any(|filter| database.passes(filter, &values))
+            filters.iter().any(|filter| database.passes(&self.table, filter, &values))
         };
         let (Some(old), Some(new)) = (&row.old, &row.new) else {
             return row.old.as_ref().or(row.new.as_ref()).is_some_and(passes).then_some(row);
@@ -176,10 +176,37 @@ fn describe(relation: &Relation, columns: &[&Column]) -> Vec<Vec<u8>> {
 }
 
 impl PgOutput {
-    fn route(&mut self, table: &Rc<Table>) -> Result<Rc<Route>> {
+    /// The names that the consumer's publications had when this table's rows were recorded. It fails where
+    /// rows would otherwise be skipped only because a name has come or gone.
+    fn names_at(&self, table: &Table, database: &mut dyn Database) -> Result<Vec<String>> {
+        let Some(Supplement { publications: then, .. }) = &table.supplement else {
+            return self.check(database).map(|()| self.publications.clone());
+        };
+        let mut names = Vec::new();
+        for name in &self.publications {
+            if then.iter().any(|it| it.1 == *name) {
+                names.push(name.clone());
+            } else {
+                let oid = database.publication(name).ok_or_else(|| missing(name))?;
+                names.extend(then.iter().find(|it| it.0 == oid).map(|it| it.1.clone()));
+            }
+        }
+        match self.publications.first().filter(|_| names.is_empty()) {
+            Some(name) => Err(Error::new(
+                "42704",
+                format!(
+                    "publication \"{name}\" did not exist yet when the slot's next change was made"
+                ),
+            )),
+            None => Ok(names),
+        }
+    }
+
+    fn route(&mut self, table: &Rc<Table>, database: &mut dyn Database) -> Result<Rc<Route>> {
         let oid = table.relation.oid;
         if self.routes.get(&oid).is_none_or(|it| !Rc::ptr_eq(&it.table, table)) {
-            self.routes.insert(oid, Route::of(table, &self.publications)?.into());
+            let route = Route::of(table, &self.names_at(table, database)?)?;
+            self.routes.insert(oid, route.into());
         }
         Ok(self.routes[&oid].clone())
     }
@@ -208,13 +235,29 @@ impl Plugin for PgOutput {
         self.has_begun = false;
     }
 
-    fn row(&mut self, table: &Rc<Table>, row: Row, out: &mut Output) -> Result<()> {
-        let route = self.route(table)?;
+    fn wants(
+        &mut self,
+        table: &Rc<Table>,
+        action: Action,
+        database: &mut dyn Database,
+    ) -> Result<bool> {
+        Ok(self.route(table, database)?.actions.contains(&action))
+    }
+
+    fn select<'a>(
+        &mut self,
+        table: &Rc<Table>,
+        row: Row<'a>,
+        database: &mut dyn Database,
+    ) -> Result<Option<Row<'a>>> {
+        let route = self.route(table, database)?;
         let is_published =
             route.actions.contains(&row.action) && (row.old.is_some() || row.new.is_some());
-        let Some(row) = is_published.then(|| route.filter(row, out.database)).flatten() else {
-            return Ok(());
-        };
+        Ok(is_published.then(|| route.filter(row, database)).flatten())
+    }
+
+    fn row(&mut self, table: &Rc<Table>, row: Row, out: &mut Output) -> Result<()> {
+        let route = self.route(table, out.database)?;
         self.introduce(&route, out);
         let relation = route.relation();
         let mut message = [row.action.initial().as_bytes(), &relation.oid.to_be_bytes()].concat();
@@ -228,7 +271,7 @@ impl Plugin for PgOutput {
     fn truncate(&mut self, truncation: &Truncation, out: &mut Output) -> Result<()> {
         let mut oids = Vec::new();
         for table in &truncation.tables {
-            let route = self.route(table)?;
+            let route = self.route(table, out.database)?;
             if route.level == 0 && route.actions.contains(&Action::Truncate) {
                 self.introduce(&route, out);
                 oids.push(table.relation.oid.to_be_bytes());
@@ -269,9 +312,11 @@ impl Plugin for PgOutput {
     }
 
     fn check(&self, database: &mut dyn Database) -> Result<()> {
-        match self.publications.iter().find(|it| !database.has_publication(it)) {
-            Some(it) => Err(Error::new("42704", format!("publication \"{it}\" does not exist"))),
-            None => Ok(()),
-        }
+        let unknown = self.publications.iter().find(|it| database.publication(it).is_none());
+        unknown.map_or(Ok(()), |name| Err(missing(name)))
     }
+}
+
+fn missing(name: &str) -> Error {
+    Error::new("42704", format!("publication \"{name}\" does not exist"))
 }

@@ -194,6 +194,7 @@ impl Conversation {
         error: Diagnostic,
         in_block: bool,
     ) {
+        self.leave_slots_unmoved();
         let had_failed = self.running().is_in_failed_block;
         let told = self.running().errored || at.is_none() && had_failed;
         let error = self.committed().qualify(error);
@@ -324,6 +325,7 @@ impl Conversation {
 
     /// Answers the message at `at` with an error. No backend has the transaction any more.
     pub(super) fn fail(&mut self, at: u64, error: Diagnostic, in_block: bool) {
+        self.leave_slots_unmoved();
         self.rewind(Cursor::start_of(at));
         self.skip = Skip::Failed;
         self.chain.on_error();

@@ -12,6 +12,9 @@ use crate::{Cause, errors};
 
 impl Conversation {
     pub(super) fn on_error(&mut self, frame: Frame) {
+        if self.is_serving() {
+            self.leave_slots_unmoved();
+        }
         let field = |code| diagnostic_field(frame.body(), code);
         let front = self.expected.front();
         if field(b'V') != Some(b"ERROR") || front.is_some_and(|it| matches!(it.reply, Reply::Adopt))

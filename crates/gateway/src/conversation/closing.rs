@@ -106,7 +106,7 @@ impl Conversation {
     /// Repeats a ParameterStatus, which is allowed at any time. Only a write can show whether a
     /// client that sends no more has gone.
     pub fn probe_client(&mut self) {
-        if self.output.writable().is_empty() {
+        if self.output.writable().is_empty() && !self.awaits_delivery() {
             self.output.interject(self.parameters_told.first());
         }
     }
@@ -125,6 +125,7 @@ impl Conversation {
             }
             unread = &unread[length..];
         }
+        self.leave_slots_unmoved();
         self.close(None);
     }
 
@@ -149,6 +150,9 @@ impl Conversation {
 
     /// Ends the conversation, and rolls back so that the backend can serve others.
     pub fn close(&mut self, error: Option<&Diagnostic>) {
+        if error.is_some() || !self.expected.is_empty() || !self.output.bytes.is_empty() {
+            self.leave_slots_unmoved();
+        }
         self.say_last_word(error);
         if let Some(socket) = self.waiter().map(|waiter| waiter.socket.into()) {
             let sqlstate = CommitError::Unknown.sqlstate().into();
@@ -165,6 +169,7 @@ impl Conversation {
 
     /// Ends the conversation, and gives up on the backend.
     pub fn terminate(&mut self, error: &Diagnostic) {
+        self.leave_slots_unmoved();
         self.say_last_word(Some(error));
         (self.phase, self.transaction, self.backend) = (Phase::Closed, Transaction::None, None);
         self.expected.clear();

@@ -9,6 +9,7 @@
 //! - `abort` rolls a transaction back under its client, and runs a unit again. `postponing` and
 //!   `housekeeping` choose when its client is told, and `closing` ends the conversation.
 //! - `lane` runs a transaction without a backend of its own, for as long as that works.
+//! - `slots` moves the replication slots that a transaction has read.
 //! - `preview`, `rider` and `convoy` are for transactions that want a hot row.
 
 mod abort;
@@ -38,6 +39,7 @@ mod reports;
 mod requests;
 mod reset;
 mod rider;
+mod slots;
 mod spare;
 mod statements;
 mod states;
@@ -104,6 +106,8 @@ pub enum Need {
     Verdict,
     /// [`Conversation::leave_convoy`], after [`Conversation::board`].
     Convoy,
+    /// The commit of [`Conversation::slot_advances`], and then [`Conversation::slots_settled`].
+    Slots,
     /// Write what is left and hang up. A backend that was not released is not fit for reuse.
     Close,
 }
@@ -233,6 +237,7 @@ pub struct Conversation {
     locks: Option<HeldLocks>,
     xid: Option<u32>,
     wakeup: Option<Wakeup>,
+    slots: Option<Box<slots::SlotsRead>>,
 }
 
 impl Conversation {
@@ -297,6 +302,7 @@ impl Conversation {
             locks: None,
             xid: None,
             wakeup: None,
+            slots: None,
         };
         conversation.output.bytes = greeting;
         conversation.ready();
@@ -328,7 +334,10 @@ impl Conversation {
             let need = match self.phase {
                 Phase::Unwinding(_) => self.unwind(),
                 _ if self.can_release() => Some(Need::Release),
-                Phase::Serving => self.serve(conditions, &mut steps),
+                _ if self.are_slots_due() => Some(Need::Slots),
+                Phase::Serving => {
+                    self.serve(conditions, &mut steps).filter(|_| !self.are_slots_due())
+                }
                 Phase::Certifying(_) => Some(Need::Verdict),
                 Phase::Riding(_) => Some(Need::Convoy),
                 Phase::Closed => Some(Need::Close),
@@ -581,6 +590,7 @@ impl Conversation {
             self.forget_block();
             self.begin = None;
             self.pass_on_notifications();
+            self.end_slot_reads();
         }
         self.is_in_block = status != Status::Idle;
         self.habits.on_ready(status == Status::Idle);

@@ -89,6 +89,7 @@ impl Conversation {
                     handed_off.is_canceled = true;
                 }
             }
+            Report::SlotsRead { reads, socket } => self.on_slots_read(reads, socket),
             Report::Blocked { .. } | Report::Committed => {}
         }
         Ok(())

@@ -26,6 +26,7 @@ use super::lock_waits::TableLock;
 use super::login::{self, Admitted, Doubt, Stream};
 use super::meter::{Meter, Reading};
 use super::overtaking::Overtaking;
+use super::slots::{Delivery, KeptSlot};
 use super::turns::Contender;
 use super::waiting::Wait;
 use super::{Attachment, now};
@@ -133,6 +134,8 @@ pub(super) struct Client<'a> {
     pub locks: Option<KeptLocks>,
     pub rows: Option<Undecided>,
     outlasting: Option<LocksOutlastLease>,
+    /// The replication slots that its transaction has read.
+    pub slots: Vec<KeptSlot<'a>>,
     /// The lock that its transaction was waiting for when it was last displaced.
     awaited_lock: Option<TableLock>,
     /// It runs from when a statement turns out to be long until the backend is given back.
@@ -193,6 +196,7 @@ impl<'a> Client<'a> {
             locks: None,
             rows: None,
             outlasting: None,
+            slots: Vec::new(),
             reading: true,
             writing: true,
             next_probe: None,
@@ -263,6 +267,7 @@ impl<'a> Client<'a> {
                     Box::pin(self.commit(role)).await;
                 }
                 Need::Lane => self.ask_lane(None).await,
+                Need::Slots => Box::pin(self.move_slots()).await,
                 Need::Close => return,
                 Need::Nothing | Need::Release | Need::Convoy => {
                     unreachable!("these are dealt with where they arise")
@@ -394,6 +399,7 @@ impl<'a> Client<'a> {
             rounds += 1;
             let need = self.conversation.advance(&conditions);
             self.guard_hand_off();
+            self.keep_slots();
             self.follow_visit();
             self.follow_lane_locks();
             if self.conversation.take_end_on_kept_backend() {
@@ -708,6 +714,16 @@ impl<'a> Client<'a> {
     /// Whether the client has closed its side of the connection.
     pub(super) fn has_left(&self) -> bool {
         !self.reading
+    }
+
+    /// How far all that its conversation has shown has got.
+    pub(super) fn delivery(&mut self) -> Delivery {
+        let is_written = self.conversation.for_client().writable().is_empty() && !self.unflushed;
+        match self.stream.as_ref().and_then(|it| it.socket()) {
+            _ if !self.writing => Delivery::Failed,
+            _ if !is_written => Delivery::UnderWay,
+            socket => socket.map_or(Delivery::Done, Delivery::on),
+        }
     }
 
     fn read_client(&mut self, cx: &mut Context) -> bool {

@@ -36,6 +36,7 @@ mod questions;
 mod replication;
 mod roles;
 mod sessions;
+mod slots;
 mod turns;
 mod waiting;
 mod watchdog;
@@ -117,6 +118,7 @@ struct Shared {
     replication_connections: AtomicUsize,
     /// Those of them that would lose something if they were closed.
     pinned_consumers: AtomicUsize,
+    kept_slots: slots::KeptSlots,
     census: census::Census,
     challenges: login::Challenges,
     directory: directory::Directory,
@@ -188,6 +190,7 @@ impl Gateway {
             clients: AtomicUsize::new(0),
             replication_connections: AtomicUsize::new(0),
             pinned_consumers: AtomicUsize::new(0),
+            kept_slots: slots::KeptSlots::default(),
             census: census::Census::default(),
             challenges: login::Challenges::default(),
             directory: directory::Directory::default(),

@@ -80,6 +80,9 @@ impl Gateway {
                 return Answer::Failed { sqlstate: "25006".into(), message };
             }
             SessionAsk::MayCommit(_) => {}
+            SessionAsk::KeepsSlot(token) => {
+                return Answer::KeepsSlot(shared.kept_slots.contains(token));
+            }
             SessionAsk::HolderOf(pid) => return Answer::Holder(directory::holder_of(shared, pid)),
             SessionAsk::List(scope) => {
                 return Answer::Clients(directory::list(shared, &attachment, scope).await);

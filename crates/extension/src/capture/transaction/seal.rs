@@ -49,6 +49,10 @@ pub fn seal(
     for (claim, table) in job.iter().flat_map(|_| serializable::reservations(&read)) {
         super::claim_from(Position::FUTURE_RESERVED, claim, &table);
     }
+    if job.is_some() && with(|it| it.order.changes > 0) {
+        let claim = Claim::shared(keys::PUBLICATIONS);
+        super::claim_from(Position::FUTURE_RESERVED, claim, "pg_publication");
+    }
     let sealed = with(|it| {
         // One that has changed nothing takes effect at its snapshot, whatever has committed since.
         if it.weight == 0 && job.is_none() {

@@ -240,6 +240,22 @@ unsafe fn describe(utility: &Utility) -> Statement {
     }
 }
 
+/// Whether ReadyForQuery is sure to follow the present message. No query string means a Sync or a FunctionCall.
+pub fn is_ready_next() -> bool {
+    // SAFETY: a plain global, and no message is being read.
+    unsafe {
+        pg_sys::debug_query_string.is_null()
+            || LAST.get().is_simple
+            || crate::pg::compat::next_message() == Some(b'S')
+    }
+}
+
+/// Whether the session is idle after the commit that is under way, and is told so at once.
+pub fn is_last_before_ready() -> bool {
+    let last = LAST.get();
+    is_ready_next() && last.rest_at.is_none() && last.chain.is_none() && !is_in_procedure()
+}
+
 /// Where the statements after this one begin, if there are any.
 ///
 /// # Safety

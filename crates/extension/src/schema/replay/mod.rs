@@ -5,7 +5,7 @@ pub mod by_force;
 pub mod digests;
 pub mod index_storage;
 pub mod order;
-mod origin_format;
+pub mod origin_format;
 pub mod redefined;
 pub mod resend;
 pub mod settings;

@@ -19,11 +19,14 @@ const FUNCTIONS_OF_FORMAT_6: [&str; 2] = ["hold_tables", "keys_to_mend"];
 
 /// Until an upgrade is finalized, the database is of an earlier format than the build. A maintenance
 /// database names none.
-pub fn setting() -> Setting {
+pub fn of_database() -> u32 {
     let version =
         catalog::query(c"SELECT extversion FROM pg_extension WHERE extname = 'interlock'", &[]);
-    let format = version.first().and_then(|it| it.parse().ok()).unwrap_or(FORMAT_ROLLING);
-    Setting { name: SETTING.into(), value: format.to_string(), needs_superuser: false }
+    version.first().and_then(|it| it.parse().ok()).unwrap_or(FORMAT_ROLLING)
+}
+
+pub fn setting() -> Setting {
+    Setting { name: SETTING.into(), value: of_database().to_string(), needs_superuser: false }
 }
 
 /// One that names none is taken to be of the format from which this database was upgraded, unless it has

@@ -5,10 +5,10 @@ use std::rc::Rc;
 use interlock_changes::history::LogicalMessage;
 
 use super::{Fields, Settings, default_of, fields, identity, primary_key, quoted, quoted_type};
-use crate::Result;
 use crate::plugins::{Output, Plugin, Truncation};
 use crate::record::{Action, Row};
 use crate::table::{Relation, Table};
+use crate::{Database, Result};
 
 pub struct ByRow(pub(super) Settings);
 
@@ -104,6 +104,10 @@ impl ByRow {
 impl Plugin for ByRow {
     fn begin(&mut self, out: &mut Output) {
         self.send_boundary("B", out);
+    }
+
+    fn wants(&mut self, table: &Rc<Table>, action: Action, _: &mut dyn Database) -> Result<bool> {
+        Ok(self.0.wants(&table.relation, action))
     }
 
     fn row(&mut self, table: &Rc<Table>, row: Row, out: &mut Output) -> Result<()> {

@@ -7,9 +7,9 @@ use interlock_changes::history::LogicalMessage;
 
 use super::{Fields, Settings, default_of, fields, identity, primary_key, quoted, quoted_type};
 use crate::plugins::{Output, Plugin, Truncation};
-use crate::record::Row;
+use crate::record::{Action, Row};
 use crate::table::{Column, Relation, Table};
-use crate::{Error, Result};
+use crate::{Database, Error, Result};
 
 /// The object is held in memory until it is sent. A transaction with a larger one is an error.
 const OBJECT_BYTES_MAX: usize = 256 << 20;
@@ -125,6 +125,10 @@ impl Plugin for ByTransaction {
         ];
         self.has_changes = false;
         self.add(&self.open(0, &members.into_iter().flatten().collect::<Vec<_>>()), out);
+    }
+
+    fn wants(&mut self, table: &Rc<Table>, action: Action, _: &mut dyn Database) -> Result<bool> {
+        Ok(self.settings.wants(&table.relation, action))
     }
 
     fn row(&mut self, table: &Rc<Table>, row: Row, out: &mut Output) -> Result<()> {

@@ -16,21 +16,36 @@ const TLS_HANDSHAKE: u8 = 0x16;
 
 pub trait Duplex: AsyncRead + AsyncWrite + Unpin {
     fn is_encrypted(&self) -> bool;
+
+    /// There is none within the process.
+    fn socket(&self) -> Option<&TcpStream>;
 }
 
 impl Duplex for TcpStream {
+    fn socket(&self) -> Option<&TcpStream> {
+        Some(self)
+    }
+
     fn is_encrypted(&self) -> bool {
         false
     }
 }
 
 impl Duplex for tokio::io::DuplexStream {
+    fn socket(&self) -> Option<&TcpStream> {
+        None
+    }
+
     fn is_encrypted(&self) -> bool {
         false
     }
 }
 
 impl Duplex for TlsStream<TcpStream> {
+    fn socket(&self) -> Option<&TcpStream> {
+        Some(self.get_ref().0)
+    }
+
     fn is_encrypted(&self) -> bool {
         true
     }

@@ -39,8 +39,9 @@ struct Contact {
 
 impl Session<'_> {
     pub(super) async fn stream(&mut self, name: String, from: Lsn, options: Options) -> Result<()> {
-        let silence_max = self.check_session().await?;
-        let start = Request::Start { name, after: from.position(), options, pid: self.pid };
+        let (silence_max, money_locale) = self.check_session().await?;
+        let start =
+            Request::Start { name, after: from.position(), options, money_locale, pid: self.pid };
         let sent = self.control.ask(start).await?;
         put_message(&mut self.client.out, COPY_BOTH_RESPONSE, &[&[0; 3]]);
         let mut contact =
@@ -66,20 +67,21 @@ impl Session<'_> {
         Ok(())
     }
 
-    /// Checks that this session can have a stream, and returns its `wal_sender_timeout`.
-    async fn check_session(&mut self) -> Result<Option<Duration>> {
+    /// Checks that this session can have a stream, and returns its `wal_sender_timeout` and `lc_monetary`.
+    async fn check_session(&mut self) -> Result<(Option<Duration>, String)> {
         let refusal =
             |sqlstate, message: &str| Err(Failure::Error(Diagnostic::new(sqlstate, message)));
         if self.sql.status != Status::Idle {
             return refusal("25001", "START_REPLICATION cannot run inside a transaction block");
         }
-        let sql = "SELECT setting, pg_catalog.pg_client_encoding() FROM pg_catalog.pg_settings
-                   WHERE name OPERATOR(pg_catalog.=) 'wal_sender_timeout'";
-        let [milliseconds, encoding] = self.sql.row(sql).await?;
+        let sql = "SELECT setting, pg_catalog.pg_client_encoding(), pg_catalog.current_setting('lc_monetary')
+                   FROM pg_catalog.pg_settings WHERE name OPERATOR(pg_catalog.=) 'wal_sender_timeout'";
+        let [milliseconds, encoding, money_locale] = self.sql.row(sql).await?;
         if !["UTF8", "SQL_ASCII"].contains(&&*encoding) {
             return refusal("0A000", &format!("cannot send changes in {encoding}, only in UTF8"));
         }
-        Ok(milliseconds.parse().ok().filter(|&it| it > 0).map(Duration::from_millis))
+        let silence_max = milliseconds.parse().ok().filter(|&it| it > 0).map(Duration::from_millis);
+        Ok((silence_max, money_locale))
     }
 
     /// Moves bytes for a while. With more to read, that ends as soon as all are written.

@@ -1,0 +1,106 @@
+//! A commit is described as of its own position, whatever happens to publications before and after it.
+
+use interlock_tests::{Group, Session, wait_until};
+
+use super::{BOOKING, create_slot};
+
+/// Counts the inserts that the slot `copy` has for these publications.
+fn inserts(publications: &str) -> String {
+    format!(
+        "SELECT count(*) FROM pg_logical_slot_peek_binary_changes('copy', NULL, NULL,
+            'proto_version', '1', 'publication_names', '{publications}') WHERE get_byte(data, 0) = ascii('I')"
+    )
+}
+
+fn publish(group: &Group) -> Session {
+    let root = group.superuser(1);
+    root.run(&format!("{BOOKING}; CREATE TABLE fare (id int PRIMARY KEY, rule jsonb)"));
+    root.run("CREATE PUBLICATION sales FOR TABLE booking");
+    create_slot(&root, "copy", "pgoutput");
+    root
+}
+
+#[test]
+fn a_renamed_publication_keeps_its_commits() {
+    let group = Group::start(2);
+    let root = publish(&group);
+    root.run("INSERT INTO booking VALUES (1)");
+    root.run("ALTER PUBLICATION sales RENAME TO bookings");
+    assert_eq!(root.number(&inserts("sales")), 1);
+    root.run("INSERT INTO booking VALUES (2)");
+    for id in group.members() {
+        group.superuser(id).fails(&inserts("sales"), "42704");
+        assert_eq!(group.superuser(id).number(&inserts("bookings")), 2);
+    }
+}
+
+#[test]
+fn a_publication_that_is_younger_than_the_backlog_does_not_pass_over_it() {
+    let group = Group::start(1);
+    let root = publish(&group);
+    root.fails(&inserts("misspelt"), "42704");
+    root.run("INSERT INTO booking VALUES (1)");
+    root.run("CREATE PUBLICATION fares FOR TABLE fare, booking");
+    root.run("INSERT INTO fare VALUES (1)");
+    root.fails(&inserts("fares"), "42704");
+    assert_eq!(root.number(&inserts("sales,fares")), 2);
+}
+
+/// A reader holds up the load's trial on member 2, while member 1 has finished its own.
+#[test]
+fn all_members_agree_on_a_job_beside_which_a_publication_changes() {
+    let group = Group::start(2);
+    group.lose_table_locks();
+    let root = publish(&group);
+    root.run("CREATE TABLE staging ()");
+    let changes = [
+        ("ALTER PUBLICATION sales ADD TABLE fare", "fare"),
+        ("ALTER PUBLICATION sales SET TABLE fare WHERE (id < 0)", "fare"),
+        ("ALTER PUBLICATION sales SET TABLE booking", "booking"),
+        ("ALTER PUBLICATION sales SET (publish = 'delete')", "booking"),
+    ];
+    let (reader, loader, watcher) = (group.session(2), group.superuser(1), group.superuser(1));
+    root.run("GRANT SELECT ON staging TO PUBLIC");
+    for (id, (change, table)) in (1..).zip(changes) {
+        reader.run("BEGIN; TABLE staging");
+        let load = loader.send(&format!(
+            "ALTER TABLE staging ADD more_{id} int; INSERT INTO {table} VALUES ({id})"
+        ));
+        wait_until("the job is open", || !watcher.run("TABLE interlock.jobs").is_empty());
+        let before = watcher.number("SELECT (interlock.status()->>'applied')::int8");
+        let changing = root.send(change);
+        wait_until("the log has met the change", || {
+            changing.is_answered() || group.status(1).applied.0 as i64 > before
+        });
+        reader.run("COMMIT");
+        load.wait().unwrap();
+        changing.wait().unwrap();
+        let counts = [1, 2].map(|id| group.superuser(id).number(&inserts("sales")));
+        assert_eq!(counts[0], counts[1], "{change}");
+    }
+}
+
+#[test]
+fn a_row_that_cannot_be_sent_stops_only_those_who_would_get_it() {
+    let group = Group::start(1);
+    let root = publish(&group);
+    root.run("CREATE PUBLICATION fares FOR TABLE fare");
+    root.run("INSERT INTO fare SELECT 1, jsonb_agg(1e131000) FROM generate_series(1, 4200)");
+    root.run("INSERT INTO booking VALUES (1)");
+    assert_eq!(root.number(&inserts("sales")), 1);
+    root.fails(&inserts("fares"), "54000");
+}
+
+#[test]
+fn a_delete_without_its_old_row_does_not_commit_into_a_publication_that_has_come_since() {
+    let group = Group::start(2);
+    let root = publish(&group);
+    root.run("CREATE TABLE hold AS SELECT 1 AS seat; CREATE TABLE note AS TABLE hold");
+    let (published, other) = (group.superuser(2), group.superuser(2));
+    published.run("BEGIN; DELETE FROM hold");
+    other.run("BEGIN; DELETE FROM note");
+    root.run("CREATE PUBLICATION holds FOR TABLE hold");
+    assert_eq!(group.superuser(2).number("SELECT count(*) FROM pg_publication"), 2);
+    published.fails("COMMIT", "55000");
+    other.run("COMMIT");
+}
