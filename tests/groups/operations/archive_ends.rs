@@ -146,6 +146,40 @@ fn a_stanza_is_continued_though_the_wal_of_its_last_backup_still_waits() {
     repository.find(since, "1 insert in public.booking");
 }
 
+#[test]
+fn wal_waits_while_the_repository_is_an_empty_mount_point_but_follows_one_that_has_moved() {
+    let (repository, group) = (Repository::new(), Group::start(1));
+    group.run(SCHEMA);
+    let stanza = repository.archive(&group, 1, |_| {});
+    let [volume, other] = ["volume", "other"].map(|it| repository.path().with_file_name(it));
+    let make_empty = |path: &std::path::Path| {
+        fs::create_dir(path).unwrap();
+        fs::set_permissions(path, Permissions::from_mode(0o777)).unwrap();
+    };
+    group.stop(1);
+    fs::rename(repository.path(), &volume).unwrap();
+    make_empty(&repository.path());
+    group.restart(1);
+    group.wait_online(&[1]);
+    let since = Timestamp::now();
+    group.run(LAST_SALE);
+    wait_until("it warns, or has begun anew", || {
+        let status = status(&group, 1);
+        status.stanza.is_some() || status.wal_error.is_some()
+    });
+    assert_eq!(status(&group, 1).stanza, None);
+    fs::rename(&volume, repository.path()).unwrap();
+    assert_eq!(backed_up(&group, 1), stanza);
+    archived(&group, 1);
+    repository.find(since, "1 insert in public.booking");
+
+    group.stop(1);
+    make_empty(&other);
+    fs::write(repository.config(), format!("[global]\nrepo1-path={}\n", other.display())).unwrap();
+    group.restart(1);
+    assert_ne!(backed_up(&group, 1), stanza);
+}
+
 /// Asserts that a restore and the list of commits follow the history that has only the last sale.
 fn assert_newest_history_counts(repository: &Repository, group: &Group, since: Timestamp) {
     group.run(LAST_SALE);

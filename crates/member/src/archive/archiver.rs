@@ -33,6 +33,9 @@ use crate::storage::files::{self, in_background};
 /// transfers, so a database that came by one of those begins a stanza of its own.
 const STANZA_FILE: &str = "pgsql_tmp_interlock_stanza";
 
+/// Holds the [place](PgBackRest::place) of the repository in which that stanza was last seen.
+const PLACE_FILE: &str = "pgsql_tmp_interlock_repository";
+
 /// pgBackRest's exit code if the repository has a segment of the same name and other contents.
 const EXIT_DUPLICATE: i32 = 45;
 
@@ -174,19 +177,48 @@ impl<'a> Archiver<'a> {
         if let Some(stanza) = self.stored_stanza().await?
             && self.continues(&stanza).await?
         {
-            return Ok(stanza);
+            return self.note_place().await.map(|()| stanza);
         }
         let stanza = format!("{}{}", self.stanza_prefix(), Timestamp::now().as_millisecond());
         outcome(&answer(self.on_database("stanza-create", &stanza)?).await?)?;
         self.store_stanza(Some(&stanza)).await?;
+        self.note_place().await?;
         tracing::info!(%stanza, "archiving into a new stanza");
         Ok(stanza)
+    }
+
+    async fn note_place(&self) -> Result<()> {
+        let pgbackrest = PgBackRest::find(&self.settings.pgbackrest_config)?;
+        let file = self.member.dir.path(PG).join(PLACE_FILE);
+        in_background(move || files::replace(&file, pgbackrest.place()?.as_bytes())).await
+    }
+
+    /// Fails if the repository seems to be away, as an empty mount point does: it has no stanza of this
+    /// group, though its settings are as they were. The WAL then waits, and goes to no other place.
+    async fn require_repository(&self, stanza: &str) -> Result<()> {
+        let (database, group) = (self.member.dir.path(PG), &self.member.config.group);
+        let pgbackrest = PgBackRest::find(&self.settings.pgbackrest_config)?;
+        let noted = std::fs::read_to_string(database.join(PLACE_FILE)).ok();
+        let place = in_background(move || pgbackrest.place()).await?;
+        if noted.is_some_and(|it| it != place)
+            || self.stored_stanza().await?.is_none()
+            || self.info(None).await?.iter().any(|it| it.name.starts_with(group))
+        {
+            return Ok(());
+        }
+        Err(Error::Failed(format!(
+            "the repository lacks the stanza {stanza}, so it may not be mounted; if it has been emptied, \
+             delete \"{}\" to begin a new one",
+            database.join(STANZA_FILE).display()
+        )))
     }
 
     /// Whether the stanza's WAL is the beginning of this database's. It is not if the disk or the
     /// repository was put back to an earlier state.
     async fn continues(&self, stanza: &str) -> Result<bool> {
-        let Some(info) = self.info(Some(stanza)).await?.pop() else { return Ok(false) };
+        let Some(info) = self.info(Some(stanza)).await?.pop() else {
+            return self.require_repository(stanza).await.map(|()| false);
+        };
         // Only its WAL shows that a backup is of this database, and not of a future that was undone.
         let lacks_wal = |backup: &&BackupInfo| Some(&*backup.archive.stop) > info.last_segment();
         for backup in info.backups.iter().filter(lacks_wal) {

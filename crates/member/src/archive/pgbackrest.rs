@@ -1,6 +1,6 @@
 //! The `pgbackrest` program: its command lines, and what its `info` prints.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
@@ -27,6 +27,9 @@ const SETTINGS_ANNOTATION: &str = "settings";
 
 /// The newest backup of a stanza names the stanza's [`History`] in an annotation of this name.
 const HISTORY_ANNOTATION: &str = "history";
+
+/// How the names of the settings end that say where a repository is.
+const PLACE_SETTINGS: [&str; 6] = ["-path", "-type", "-host", "-bucket", "-container", "-endpoint"];
 
 /// The size of `pg_control`, and of the part of it that can be other than zeros.
 const CONTROL_BYTES: usize = 8192;
@@ -137,6 +140,20 @@ impl PgBackRest {
             command.arg("--allow-root");
         }
         command
+    }
+
+    /// A digest of the settings that say where the repository is.
+    pub fn place(&self) -> Result<String> {
+        let text = std::fs::read_to_string(&self.config).on("read", &self.config)?;
+        let variables = Self::environment()
+            .map(|(name, value)| format!("{}={}", name.display(), value.display()));
+        let lines = text.lines().map(|line| line.trim().to_owned()).chain(variables);
+        let is_of_place = |line: &String| {
+            let name = line.split('=').next().unwrap_or_default().to_lowercase().replace('_', "-");
+            PLACE_SETTINGS.iter().any(|it| name.contains("repo") && name.trim_end().ends_with(it))
+        };
+        let lines = BTreeSet::from_iter(lines.filter(is_of_place).map(|it| it.replace(' ', "")));
+        Ok(blake3::hash(Vec::from_iter(lines).join("\n").as_bytes()).to_string())
     }
 
     /// When a stanza last took a file of WAL, in seconds since 1970 by the repository's clock.
