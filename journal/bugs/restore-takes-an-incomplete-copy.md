@@ -10,7 +10,7 @@
 
 **Cause.** `init` checked the proof that a copy had, and took a missing proof for a good one. It never read the receipt.
 
-**Fix.** Each kind of source must show that it is whole (`setup/wholeness.rs`). Otherwise it is refused with every cause, until the file `accept-copy` is in it. The causes are then printed as notes.
+**Fix.** Each kind of source must show that it is whole (`setup/copy`). Otherwise it is refused with every cause, until the file `accept-copy` is in it. The causes are then printed as notes.
 
 | Source | Its proof |
 |---|---|
@@ -26,4 +26,4 @@ A restore from an archive has pgBackRest's checksums, and checks its position. B
 
 **Wrong guess.** That every group's backup has `postgresql.auto.conf`. The stored one of format 4 has none, so it is demanded from format 7 on.
 
-**Limit.** A plain server's own directory holds no proof beyond its clean shutdown. Refusing it would refuse the ordinary import; a `pg_basebackup` is checked. And a settings file that is there but cut short passes.
+**Limit.** A plain server's own directory holds no proof beyond its clean shutdown. Refusing it would refuse the ordinary import; a `pg_basebackup` is checked. [Its files' lengths](import-takes-a-short-copy-of-a-server.md) and [a member's settings](eject-takes-copies-that-init-refuses.md) have since got checks.

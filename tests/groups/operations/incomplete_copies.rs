@@ -73,3 +73,34 @@ fn a_backup_that_lacks_its_settings_is_doubted() {
     fs::remove_file(backup.join("postgresql.auto.conf")).unwrap();
     assert_doubted(&backup, "it has no postgresql.auto.conf");
 }
+
+#[test]
+fn a_copy_of_a_plain_server_that_lacks_part_of_a_table_is_doubted() {
+    let schema = "CREATE TABLE indexed (id int PRIMARY KEY); CREATE TABLE unindexed (id int);
+        CREATE TABLE analyzed AS SELECT generate_series(1, 1000); ANALYZE analyzed;
+        INSERT INTO indexed SELECT generate_series(1, 1000); INSERT INTO unindexed VALUES (1);
+        COPY (SELECT format('ln -s %s %s', pg_relation_filepath(oid), relname) FROM pg_class
+              WHERE relname IN ('indexed', 'unindexed', 'analyzed')) TO PROGRAM 'sh'";
+    let (scratch, whole) = super::import::source(&[], schema);
+    let damages = [
+        ("indexed", Some(8192), "is shorter than its index says"),
+        ("analyzed", Some(8192), "or shorter than its catalog says"),
+        ("unindexed", None, "is missing"),
+    ];
+    let files = damages.map(|(table, ..)| fs::read_link(whole.join(table)).unwrap());
+    damages.iter().for_each(|(table, ..)| fs::remove_file(whole.join(table)).unwrap());
+    for ((table, length, cause), file) in damages.into_iter().zip(files) {
+        let damaged = scratch.path().join(table);
+        copy(&whole, &damaged);
+        let file = damaged.join(file);
+        match length {
+            Some(length) => {
+                fs::File::options().write(true).open(file).unwrap().set_len(length).unwrap()
+            }
+            None => fs::remove_file(file).unwrap(),
+        }
+        let refusal = Machine::bare().init(&["--from", damaged.to_str().unwrap()]);
+        assert!(refusal.stderr.contains(&format!("public.{table}")), "{refusal:?}");
+        refusal.fails_with(cause);
+    }
+}

@@ -92,7 +92,8 @@ fn has_first_page(index: &Path) -> io::Result<bool> {
     }
 }
 
-fn points_past(index: &Path, table: &Path) -> io::Result<bool> {
+/// Whether a B-tree has an entry for a page that its table's files lack.
+pub fn points_past(index: &Path, table: &Path) -> io::Result<bool> {
     let pages = || segments(table).map(|(_, bytes)| bytes / PAGE_BYTES).sum::<u64>();
     let (pages_before, mut last) = (pages(), None);
     for (segment, _) in segments(index) {

@@ -7,7 +7,7 @@ pub mod children;
 pub mod gaps;
 mod hangs;
 mod high_water;
-mod index_reach;
+pub mod index_reach;
 mod installation;
 pub mod locales;
 pub mod manifest;

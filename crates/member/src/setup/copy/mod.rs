@@ -4,6 +4,7 @@
 //! it by its manifest, and a member's data directory by its seal and its receipt.
 
 mod mark;
+mod relations;
 mod stopped_member;
 mod wholeness;
 
@@ -83,6 +84,13 @@ impl CheckedCopy {
             Some(member) => source.doubts_of_member(member, format, place)?,
             None => Vec::from_iter(wholeness::doubt_of_database(database, proof, format, &doubts)),
         });
+        if format.is_none()
+            && proof == Proof::None
+            && source.purpose == Purpose::Found
+            && doubts.is_empty()
+        {
+            doubts.extend(relations::doubt_of_lengths(database, place)?);
+        }
         source.settle(&doubts).map(|findings| source.checked(format, findings))
     }
 
