@@ -25,9 +25,9 @@ struct HbaRule {
 
 /// A name or a keyword. One that begins with a quote is always a name.
 #[derive(Debug, Default)]
-struct HbaToken {
-    text: String,
-    is_quoted: bool,
+pub struct HbaToken {
+    pub text: String,
+    pub is_quoted: bool,
 }
 
 /// What is known of a login before its password.
@@ -169,7 +169,7 @@ fn single(field: Vec<HbaToken>) -> Result<String, String> {
 
 /// Joins each line that ends in a backslash to the next, as PostgreSQL does even in a comment or within
 /// quotes. Each result has the number of its first line.
-fn joined_lines(text: &str) -> Vec<(usize, String)> {
+pub fn joined_lines(text: &str) -> Vec<(usize, String)> {
     let mut joined: Vec<(usize, String)> = Vec::new();
     let mut is_continued = false;
     for (number, line) in (1..).zip(text.lines()) {
@@ -186,7 +186,7 @@ fn joined_lines(text: &str) -> Vec<(usize, String)> {
 }
 
 /// Splits a line into fields, and those into the tokens between their commas.
-fn split(line: &str) -> Result<Vec<Vec<HbaToken>>, String> {
+pub fn split(line: &str) -> Result<Vec<Vec<HbaToken>>, String> {
     let mut fields: Vec<Vec<HbaToken>> = Vec::new();
     let mut rest = line.chars().peekable();
     let is_separator = |it: &char| it.is_ascii_whitespace() || *it == ',';

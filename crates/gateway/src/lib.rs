@@ -13,6 +13,7 @@ mod config;
 mod conversation;
 mod errors;
 mod hba;
+mod hba_import;
 mod hot;
 mod lane;
 mod pool;
@@ -23,6 +24,7 @@ mod stats;
 mod terminations;
 
 pub use config::{GatewayConfig, Limits, OtherDatabase, OtherDatabases, Tls};
+pub use hba_import::{ImportedRules, import_rules};
 pub use pool::RESERVED_BACKENDS;
 pub use shell::{Draining, Freeze, Gateway, SAMPLE_PERIOD, StartError, Watchdog};
 pub use stats::{Cause, Histogram, Overload, PoolStats, Stage, Stats};

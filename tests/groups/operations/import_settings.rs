@@ -48,6 +48,22 @@ fn an_import_keeps_the_settings_that_change_what_a_statement_means() {
 }
 
 #[test]
+fn a_role_that_the_server_rejected_cannot_log_in_after_an_import() {
+    let rules = "host all partner all reject\nhost all all 127.0.0.1/32 md5";
+    let write = shell(&format!("echo '{rules}' >pg_hba.conf"));
+    let (mut machine, output) =
+        import(&format!("CREATE ROLE partner LOGIN PASSWORD 'secret'; {write}"));
+    output.succeeds();
+    start(&mut machine);
+    machine.session("secret");
+    let partner = machine.url("secret").replace("app:", "partner:");
+    assert_eq!(Session::connect(&partner).err().unwrap().code, "28000");
+
+    let write = shell("echo 'host all partner kiosk.example reject' >>pg_hba.conf");
+    import(&write).1.fails_with("a member cannot follow");
+}
+
+#[test]
 fn a_setting_that_a_group_has_anyway_is_not_carried_over() {
     let said = import("ALTER SYSTEM SET default_transaction_isolation = 'Read Committed'").1;
     let said = said.succeeds();

@@ -1,8 +1,10 @@
 //! Founds a group on a database that exists: another group's backup, or a plain PostgreSQL's.
 
 use std::fs;
+use std::io::Read;
 use std::path::Path;
 
+use interlock_gateway::import_rules;
 use interlock_link::{SYSTEM_ROLE, locking_sql};
 
 use super::copy::{CheckedCopy, Proof, Purpose, Source, Workplace};
@@ -19,6 +21,9 @@ use crate::postgres::{
 };
 use crate::storage::data_dir::INCOMING;
 use crate::storage::{files, secret};
+
+/// The file, beside a founder's settings, that has the rules of the server that it was founded on.
+pub(super) const IMPORTED_RULES: &str = "imported_hba.conf";
 
 const SURVEY: &str = include_str!("survey.sql");
 const REPLACED: &str = include_str!("replaced.sql");
@@ -87,6 +92,8 @@ pub struct Report {
     pub superuser: Option<Login>,
     /// A line that each member needs under `[postgres.settings]`.
     pub setting: Option<String>,
+    /// Who may log in from where, if the source was a plain server that had such rules.
+    pub rules: Option<String>,
     /// Whether the database has `interlock.locking` on.
     pub is_locking: bool,
 }
@@ -172,6 +179,7 @@ pub(super) fn adopt(
     };
     let mut findings = [&survey(SURVEY)?, copy.findings()].concat();
     settings.obstacle().map_or(Ok(()), |why| Err(refuse(&why)))?;
+    let rules = if format.is_none() { carry_rules(&copy, &mut findings)? } else { None };
     // Our scripts need it, and its owner may have dropped it.
     let lacks_plpgsql = run("SELECT 1 FROM pg_language WHERE lanname = 'plpgsql'")?.is_empty();
     if lacks_plpgsql {
@@ -219,7 +227,7 @@ pub(super) fn adopt(
     findings.extend(
         setting.iter().map(|it| format!("give each further member this one's setting {it}")),
     );
-    Ok(Report { findings, superuser, setting, is_locking })
+    Ok(Report { findings, superuser, setting, rules, is_locking })
 }
 
 /// Refuses a source whose major version is not that of new groups.
@@ -284,6 +292,34 @@ fn carry_settings(
         );
     }
     Ok(findings)
+}
+
+/// The server's `pg_hba.conf`, as far as a member can follow it.
+fn carry_rules(copy: &CheckedCopy, findings: &mut Vec<Finding>) -> Result<Option<String>> {
+    let file = copy.settings().rules_file(copy.name());
+    if !file.exists() {
+        findings.push(
+            "the copy has no pg_hba.conf, so every role may log in from anywhere; if the server had \
+             other rules, put that file into the copy and import again"
+                .into(),
+        );
+        return Ok(None);
+    }
+    let (dir, name) = (file.with_file_name(""), file.file_name().unwrap_or_default());
+    let mut text = Vec::new();
+    let read =
+        files::open_within(&dir, Path::new(name)).and_then(|mut it| it.read_to_end(&mut text));
+    read.on("read", &file)?;
+    let rules = import_rules(&String::from_utf8_lossy(&text)).map_err(|why| {
+        let file = file.display();
+        refusal(copy.name(), &format!("a member cannot follow \"{file}\": {why}; rewrite that"))
+    })?;
+    findings.extend(rules.notes.iter().map(|note| format!("in pg_hba.conf, {note}")));
+    findings.push(format!(
+        "the server's pg_hba.conf is now {IMPORTED_RULES}, beside the settings; add your clients' \
+         addresses there, and give each further member that file in clients.hba_file"
+    ));
+    Ok(Some(rules.text))
 }
 
 /// Gives a superuser a password if none could log in, since nobody could do that afterwards.

@@ -31,6 +31,7 @@ pub use invitation::Invitation;
 pub use keys::{CERTIFICATE_DAYS, Renewal, Signer};
 pub use recovery::recover;
 
+use self::existing::IMPORTED_RULES;
 use self::unfinished::Unfinished;
 use crate::archive::{Archive, RecoveryTarget};
 use crate::config::is_address;
@@ -87,6 +88,15 @@ pub fn init(
             // The template ends with `[postgres.settings]`.
             let text = std::fs::read_to_string(draft).on("read", draft)?;
             files::replace(draft, format!("{text}{line}\n").as_bytes())?;
+        }
+        if let Some(rules) = &report.rules {
+            let (file, text) =
+                (draft.with_file_name(IMPORTED_RULES), std::fs::read_to_string(draft));
+            files::replace(&file, rules.as_bytes())?;
+            file.parent().and_then(Owner::of).map(|owner| owner.give(&file)).transpose()?;
+            let line = format!("hba_file = \"{IMPORTED_RULES}\"");
+            let text = text.on("read", draft)?.replacen("#hba_file = \"pg_hba.conf\"", &line, 1);
+            files::replace(draft, text.as_bytes())?;
         }
         Ok(report)
     })

@@ -133,6 +133,14 @@ impl SourceSettings {
         Self { values, has_main_file: true, ..all }
     }
 
+    /// Where the server on the directory `source` had its `pg_hba.conf`. A copy may have it in that directory instead.
+    pub fn rules_file(&self, source: &Path) -> PathBuf {
+        let inner = source.join("pg_hba.conf");
+        let beside_main = self.chosen_file.as_ref().map(|it| it.with_file_name("pg_hba.conf"));
+        let named = self.get("hba_file").map(|it| source.join(it)).or(beside_main);
+        named.filter(|it| it.exists()).unwrap_or(inner)
+    }
+
     pub fn get(&self, name: &str) -> Option<&str> {
         self.values.get(name).map(String::as_str)
     }
