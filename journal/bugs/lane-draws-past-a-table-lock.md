@@ -12,6 +12,7 @@
 
 **Fix.** A value notes how often the member had reopened a table when its statement began, and is stale once that has moved. The statement keeps its snapshot in the lane, so its table is claimed from before the draw.
 A backend also drops the value unless the member has held the group's table locks ever since.
+An applier may wait for that snapshot while the draw waits for the applier. So a lane that is asked for an applier's blockers sends its waiting drawers to backends. That is by reading, and has no test.
 
 **Test.** `transactions::lane_parity::with_a_full_pool`.
 

@@ -18,3 +18,5 @@ A takeover dropped plans only after a logged schema change, and an import never 
 **Cost.** A look at each index when a table is planned.
 
 **Options.** Dropping all plans at each takeover would have Django plan every write anew.
+
+**Tried and failed.** A test whose plan was cached by a PL/pgSQL function passed without the fix. It takes a client's prepared statement.

@@ -1,8 +1,9 @@
 //! What a lane holds for a transaction, and what a backend gets with it.
 
-use interlock_tests::{Group, Session, Stopped, wait_until};
+use interlock_tests::requests::{EXECUTE, Sync, bind, parse};
+use interlock_tests::{Group, Raw, Session, Stopped, wait_until};
 
-use super::lane_bypasses::{begin, fallbacks, start, tell};
+use super::lane_bypasses::{begin, fallbacks, lane_statements, start, tell};
 use super::row_locks::blocked;
 
 /// No lane admits this.
@@ -49,58 +50,71 @@ fn a_waiter_that_leaves_its_lane_while_its_table_is_closed_goes_before_that_lock
     });
 }
 
-/// Gives 20 rows `n = 5`, and returns a query that counts those by a cached plan.
-fn count_by_cached_plan(group: &Group, seat: &str) -> String {
-    group.run(&format!(
-        "UPDATE {seat} SET n = id % 100;
-         CREATE FUNCTION count_{seat}() RETURNS int8 STABLE LANGUAGE plpgsql SET enable_seqscan = off
-             AS 'BEGIN RETURN (SELECT count(*) FROM {seat} WHERE n = 5); END'"
-    ));
-    format!("SELECT count_{seat}()")
+const ONE_SNAPSHOT: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+
+/// A client on member 2 that has prepared a count of the rows with `n = 5`, of which there are 20.
+struct Counter(Raw);
+
+impl Counter {
+    fn new(group: &Group, seat: &str, settings: &[(&str, &str)]) -> Self {
+        let mut client = Raw::try_connect(&group.url(2), settings).unwrap();
+        let count = format!("SELECT count(*), pg_sleep(0) FROM {seat} WHERE n = 5");
+        assert_eq!(client.exchange(&[parse("count", &count), Sync]), "1, Z:I");
+        Self(client)
+    }
+
+    #[track_caller]
+    fn finds(&mut self, count: u32) {
+        let replies = self.0.exchange(&[bind("count"), EXECUTE, Sync]);
+        assert!(replies.starts_with(&format!("2, D:{count}")), "{replies}");
+    }
 }
 
 /// Halves that count, and has every idle backend plan it with a new index. `finish` lets the index be built.
-fn index_and_plan(group: &Group, seat: &str, count: &str, finish: impl FnOnce()) {
-    group.run(&format!("UPDATE {seat} SET n = 7 WHERE n = 5 AND id < 1000"));
+fn index_and_plan(group: &Group, seat: &str, settings: &[(&str, &str)], finish: impl FnOnce()) {
+    group.run(&format!("UPDATE {seat} SET n = 7 WHERE n = 5 AND id < 10000"));
     finish();
     group.wait_for_indexes();
-    let planners: Vec<_> = (0..8).map(|_| group.session(2)).collect();
-    planners.iter().for_each(|it| assert_eq!(it.value(&format!("BEGIN; {count}")), "10"));
-    planners.iter().for_each(|it| drop(it.run("COMMIT")));
+    let mut planners: Vec<_> = (0..8).map(|_| Counter::new(group, seat, settings)).collect();
+    for planner in &mut planners {
+        planner.0.query("BEGIN");
+        planner.finds(10);
+    }
+    planners.iter_mut().for_each(|it| drop(it.0.query("COMMIT")));
 }
 
 #[test]
 fn a_snapshot_that_leaves_its_lane_reads_no_index_that_was_finished_after_it() {
-    let group = start(2, &[]);
-    let clerk = group.optimistic(2);
-    tell(&group, 2000, |seat| {
-        let count = count_by_cached_plan(&group, seat);
+    let group = start(2, &["clients.force_lanes=true"]);
+    let optimistic = [("interlock.optimistic", "on")];
+    tell(&group, 20000, |seat| {
+        group.run(&format!("UPDATE {seat} SET n = id % 1000; ANALYZE {seat}"));
         let worker = Stopped::worker(&group, 2);
         group.session(1).run(&format!("CREATE INDEX CONCURRENTLY ON {seat} (n)"));
-        group.session(2).run(&format!("TABLE {seat} LIMIT 0"));
-        let entered =
-            begin(&group, 2, &clerk, "BEGIN", &format!("SELECT FROM {seat} WHERE id = 1"));
-        index_and_plan(&group, seat, &count, || drop(worker));
-        assert_eq!(clerk.value(&count), "20");
-        clerk.run("ROLLBACK");
+        let mut clerk = Counter::new(&group, seat, &optimistic);
+        let before = lane_statements(&group, 2);
+        clerk.0.query("BEGIN");
+        clerk.0.query(&format!("SELECT FROM {seat} WHERE id = 1"));
+        let entered = lane_statements(&group, 2) > before;
+        index_and_plan(&group, seat, &optimistic, || drop(worker));
+        clerk.finds(20);
         entered
     });
 }
 
 #[test]
 fn an_imported_snapshot_reads_no_index_that_was_built_after_it() {
-    const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
     let group = start(2, &[]);
-    let (exporter, importer) = (group.session(2), group.session(2));
-    tell(&group, 2000, |seat| {
-        let count = count_by_cached_plan(&group, seat);
-        let snapshot = exporter.value(&format!("{BEGIN}; SELECT pg_export_snapshot()"));
-        let build = format!("CREATE INDEX CONCURRENTLY ON {seat} (n)");
-        index_and_plan(&group, seat, &count, || drop(group.session(1).run(&build)));
-        importer.run(&format!("{BEGIN}; SET TRANSACTION SNAPSHOT '{snapshot}'"));
-        assert_eq!(importer.value(&count), "20");
-        true
-    });
+    group.run("CREATE TABLE seat (id int PRIMARY KEY, n int)");
+    group.run(
+        "INSERT INTO seat SELECT id, id % 1000 FROM generate_series(1, 20000) id; ANALYZE seat",
+    );
+    let (exporter, mut importer) = (group.session(2), Counter::new(&group, "seat", &[]));
+    let snapshot = exporter.value(&format!("{ONE_SNAPSHOT}; SELECT pg_export_snapshot()"));
+    let build = || drop(group.session(1).run("CREATE INDEX CONCURRENTLY ON seat (n)"));
+    index_and_plan(&group, "seat", &[], build);
+    importer.0.query(&format!("{ONE_SNAPSHOT}; SET TRANSACTION SNAPSHOT '{snapshot}'"));
+    importer.finds(20);
 }
 
 #[test]

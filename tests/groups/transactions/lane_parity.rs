@@ -97,7 +97,8 @@ const STORIES: &[&str] = &[
      bob: COMMIT
      ann<",
     // What a write sets off.
-    "bob: CREATE RULE refund AS ON DELETE TO booking DO ALSO NOTIFY refunds
+    "bob: ALTER TABLE seat DROP CONSTRAINT seat_train_fkey
+     bob: CREATE RULE refund AS ON DELETE TO booking DO ALSO NOTIFY refunds
      bob: INSERT INTO booking (train) VALUES (1)
      bob: LISTEN refunds
      ann: DELETE FROM train WHERE id = 1
