@@ -278,6 +278,7 @@ impl Member {
             .warning(SystemTime::now())
             .into_iter()
             .chain(cuts)
+            .chain(group.contradiction())
             .chain(group.shortage())
             .chain(parts.capacity.warning())
             .chain(archive.as_ref().and_then(ArchiveStatus::warning))

@@ -223,6 +223,9 @@ fn log_changes(before: &PeerStatus, after: &PeerStatus) {
     if let Some(reason) = after.waiting_for.as_ref().filter(|_| before.has_quorum) {
         tracing::warn!("lost the quorum; waiting for {reason}");
     }
+    if let Some(warning) = after.contradiction().filter(|_| before.rivals != after.rivals) {
+        tracing::error!("{warning}");
+    }
     if after.is_full && !before.is_full {
         tracing::warn!("the disk is full, so the log takes no more entries");
     }

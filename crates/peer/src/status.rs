@@ -47,6 +47,9 @@ pub struct PeerStatus {
     pub size: usize,
     /// It is short of that, and so would not resume by itself after a power cut.
     pub is_forming: bool,
+    /// These lead another history than this member's, though no operator has given up any commits.
+    #[serde(default)]
+    pub rivals: Vec<MemberId>,
     /// How many values each sequence has skipped at the last forced recovery.
     #[serde(default)]
     pub skipped_values: Option<u64>,
@@ -110,6 +113,7 @@ impl PeerStatus {
                 Some(Waiting::Everyone { .. } | Waiting::Data { .. })
             ),
             failure: None,
+            rivals: core.rivals.clone(),
             skipped_values: members.skipped_values,
             voters: members.voters.iter().copied().collect(),
             learners: members.learners().collect(),
@@ -118,6 +122,17 @@ impl PeerStatus {
             size: members.size,
             is_forming: members.is_forming(),
         }
+    }
+
+    /// What to tell an operator once this member has met another history.
+    pub fn contradiction(&self) -> Option<String> {
+        (!self.rivals.is_empty()).then(|| {
+            format!(
+                "member {} has led a group that lacks commits of this member's, so the disks of one \
+                 side have gone back in time; stop that side, save what only it has, and wipe it",
+                join(&self.rivals)
+            )
+        })
     }
 
     /// What to tell an operator while the group has fewer voters than its size.
@@ -143,6 +158,18 @@ fn describe(waiting: &Waiting, recovering: bool) -> String {
         return "an operator, because the group has gone on without this member; save any commits \
                 that only it has, and wipe it"
             .into();
+    }
+    if *waiting == Waiting::Contradicted {
+        return "an operator, because another group has other commits, and the disks of this one \
+                may have gone back in time; if they have not, stop the other, and restart this member"
+            .into();
+    }
+    if let Waiting::Replica(replica) = waiting {
+        return format!(
+            "an operator, because replica {replica} has commits that the voters lack, whose disks \
+             have gone back in time; stop the voters and run `interlock site take-over`, or give \
+             those commits up with `interlock vouch`"
+        );
     }
     if *waiting == Waiting::Forming {
         return "word from other members, because the group is short of its size, and these disks \

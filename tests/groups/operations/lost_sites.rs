@@ -1,7 +1,7 @@
 //! The voters are lost at a bad moment, or an order comes too late.
 
 use interlock_dev::{Disk, Rig};
-use interlock_tests::{Group, MemberId, eventually, wait_until};
+use interlock_tests::{Group, MemberId, State, eventually, wait_until};
 
 use super::standby::{WORD, take_over};
 use crate::faults::state_transfer::{CRAWL, FULL_SPEED, outrun_the_log, set, transfer_under_way};
@@ -206,4 +206,30 @@ fn a_departure_that_is_logged_after_its_member_votes_again_costs_no_commit() {
     assert!(!has_voided());
     let count = || group.try_session(2)?.try_run("SELECT count(*) FROM poison");
     assert_eq!(eventually(count), ["1"]);
+}
+
+#[test]
+fn voters_that_have_gone_back_leave_the_replicas_bookings_alone() {
+    let group = Group::start(3);
+    group.run(TABLES);
+    let replica = group.add_replica();
+    let disks = [1, 2, 3].map(|id| group.leave_disk_behind(id));
+    [1, 2, 3].into_iter().for_each(|id| group.restart(id));
+    group.wait_online(&group.members());
+    eventually(|| {
+        group.try_session(1)?.try_run("INSERT INTO booking VALUES (2) ON CONFLICT DO NOTHING")
+    });
+    assert_eq!(group.session(replica).run("TABLE booking ORDER BY id"), ["1", "2"]);
+
+    disks.iter().for_each(|disk| group.go_back_to(disk));
+    [1, 2, 3].into_iter().for_each(|id| group.restart(id));
+    wait_until("a voter waits for the replica's sake, or the replica has met the voters", || {
+        let status = group.status(replica);
+        assert_ne!(status.state, State::Transferring);
+        says(&group, 1, "replica 4 has commits")
+            || status.warning.is_some_and(|it| it.contains("gone back"))
+    });
+    [1, 2, 3].into_iter().for_each(|id| group.kill(id));
+    wait_until("it has taken over", || take_over(&group, replica, "4").code == Some(0));
+    assert_eq!(group.session(replica).run("TABLE booking ORDER BY id"), ["1", "2"]);
 }

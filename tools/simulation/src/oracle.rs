@@ -37,6 +37,8 @@ pub struct Oracle {
     /// The incarnation that led each term.
     leaders: BTreeMap<Term, u64>,
     pub memberships: u64,
+    /// Two groups have parted, and neither is to give up its commits.
+    pub is_split: bool,
 }
 
 impl Oracle {
@@ -52,6 +54,7 @@ impl Oracle {
     pub fn applied(&mut self, member: u64, entry: &Entry, digest: u32) {
         let Entry { index, term, .. } = *entry;
         match self.history.get(index as usize - 1) {
+            _ if self.is_split => {}
             Some(&first) => {
                 assert_eq!((term, digest), first, "member {member} diverges at entry {index}");
             }

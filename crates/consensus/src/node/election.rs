@@ -111,6 +111,8 @@ impl Node {
             // Voters that do not stand would otherwise say nothing, and report one another absent.
             let term = self.term();
             self.others().into_iter().for_each(|member| self.send(member, Body::Resign { term }));
+        } else if self.is_replica() {
+            self.show_last_commit();
         }
     }
 
@@ -123,6 +125,8 @@ impl Node {
             && may_win
             && !self.has_forked
             && !self.is_expelled()
+            && !self.yields_to_a_rival()
+            && self.replica_ahead().is_none()
             && !self.is_full()
             && (!is_behind && !self.may_have_been_joined() || self.recovery.is_some())
     }
@@ -261,7 +265,7 @@ impl Node {
             return;
         }
         let trusted = present.clone().filter(|&trust| trust == Trust::Trusted).count();
-        let may_be_outgrown = 2 * trusted <= voters.len() && voters.len() <= MINORITY_MAX;
+        let may_have_gone_back = 2 * trusted <= voters.len();
         // A commit is lost if a majority held it, and each of them has lost data.
         let sound = present.filter(|&trust| trust >= Trust::Suspect).count();
         let may_lack_commits = self.counts_on_order || 2 * sound < voters.len();
@@ -271,7 +275,7 @@ impl Node {
         if !pre_vote {
             self.note_election();
         }
-        let term = term + if pre_vote && may_be_outgrown { self.draw_term() } else { 0 };
+        let term = term + if pre_vote && may_have_gone_back { self.draw_term() } else { 0 };
         for voter in mem::take(&mut self.election.grants).into_keys() {
             self.deliver(
                 voter,

@@ -38,7 +38,7 @@ impl Following {
 
 impl Node {
     pub(super) fn follow(&mut self, from: MemberId, body: Body) {
-        if self.notice_fork(&body) {
+        if self.notice_fork(from, &body) {
             return;
         }
         let (term, commit, heartbeat) = match body {
@@ -58,6 +58,7 @@ impl Node {
         }
         self.following.heard_at = self.now;
         self.election.leader_found();
+        self.note_trust_of_leader(self.contacts[&from].trust);
         self.following.leader_commit = self.following.leader_commit.max((term, commit));
         // News of a commit can overtake the entries, which then bring only older news.
         let commit =

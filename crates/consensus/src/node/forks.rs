@@ -6,7 +6,7 @@ use std::time::Duration;
 use interlock_writeset::MemberId;
 
 use super::Node;
-use crate::{Body, Index, Term};
+use crate::{Body, Heartbeat, Index, Term};
 
 /// A group that may go on without some commits skips at least this many terms. So the log itself
 /// shows where they may be missing.
@@ -84,8 +84,8 @@ impl Node {
         self.settle();
     }
 
-    /// Call just before this member stands, if the group may have gone on without its voters. The next term
-    /// may then have been used there, and two histories with one term could not be told apart. Returns how
+    /// Call just before this member stands, if its voters may all have gone back in time. The next term
+    /// may then have been used already, and two histories with one term could not be told apart. Returns how
     /// many terms it has skipped.
     pub(super) fn draw_term(&mut self) -> Term {
         let has_drawn = std::mem::replace(&mut self.has_drawn_term, true);
@@ -127,10 +127,17 @@ impl Node {
             && outline.term(index).map_or(term > base_term, |own| own != term)
     }
 
-    /// Compares what a leader shows of its log with what is committed here, and says whether to
-    /// pass the message over. Only a leader that can commit makes this member give up its log.
-    pub(super) fn notice_fork(&mut self, body: &Body) -> bool {
+    /// Compares what a leader shows of its log with what is committed here, and says whether to pass the
+    /// message over. Only a leader that can commit, past a gap in the terms, makes this member give up its log.
+    pub(super) fn notice_fork(&mut self, from: MemberId, body: &Body) -> bool {
         match body {
+            Body::Append { term, .. }
+            | Body::Commit { term, .. }
+            | Body::Heartbeat(Heartbeat { term, .. })
+                if self.refuses(from, *term) =>
+            {
+                true
+            }
             Body::Append { term, after, entries, .. } if *term >= self.term() => {
                 let entries = (after.0 + 1..).zip(entries.iter().map(|entry| entry.term));
                 let mut known = entries.take_while(|&(index, _)| index <= self.commit());
@@ -141,10 +148,15 @@ impl Node {
             }
             // Such a leader's last commit is of its own term.
             Body::Heartbeat(beat) if beat.working && beat.term >= self.term() => {
-                self.has_forked = self.contradicted_in == beat.term
+                let differs = self.contradicted_in == beat.term
                     || self.contradicts(beat.base)
                     || self.contradicts((beat.commit, beat.term));
-                self.has_forked
+                self.has_forked = differs && self.is_overruled_in(beat.term);
+                if differs && !self.has_forked {
+                    self.raft.become_follower(beat.term, raft::INVALID_ID);
+                    self.refuse_leader(from);
+                }
+                differs
             }
             _ => false,
         }

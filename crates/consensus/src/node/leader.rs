@@ -87,6 +87,7 @@ impl Node {
         self.election.leader_found();
         self.following.leader_commit = (self.term(), 0);
         self.tick_at = self.now;
+        self.note_trust_of_leader(self.trust());
         self.write_first_entry();
     }
 

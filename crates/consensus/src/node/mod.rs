@@ -17,6 +17,7 @@ mod leader;
 mod progress;
 mod reads;
 mod recovery;
+mod rollbacks;
 mod room;
 mod status;
 mod translate;
@@ -101,6 +102,7 @@ pub struct Node {
     contradicted_in: Term,
     /// The group has gone on without some of what is committed here. This member says no more.
     has_forked: bool,
+    rollbacks: rollbacks::Rollbacks,
     /// The membership in force, and the index of the entry it came from.
     membership: Membership,
     membership_index: Index,
@@ -181,6 +183,7 @@ impl Node {
             vouched: forks::Vouched::No,
             contradicted_in: 0,
             has_forked: false,
+            rollbacks: rollbacks::Rollbacks::default(),
             membership: Membership::default(),
             membership_index: 0,
             recovery: None,
@@ -230,7 +233,8 @@ impl Node {
         let Message { incarnation, trust, body } = message;
         let is_stranger =
             from == self.id || from.0 == 0 || self.membership.expelled.contains(&from);
-        if is_stranger || self.has_forked || self.is_expelled() || !body.is_well_formed() {
+        let is_out = self.has_forked || self.is_expelled() || self.yields_to_a_rival();
+        if is_stranger || is_out || !body.is_well_formed() {
             return;
         }
         let previous =
@@ -260,6 +264,9 @@ impl Node {
             | Body::AppendRejected { .. }
             | Body::HeartbeatResponse { .. } => {
                 self.hear_follower(from, trust, body);
+            }
+            Body::VoteRejected { commit, .. } if !self.membership.voters.contains(&from) => {
+                self.hear_of_last_commit(from, commit);
             }
             Body::RequestVote { .. }
             | Body::VoteGranted { .. }

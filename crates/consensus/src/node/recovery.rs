@@ -63,7 +63,7 @@ impl Node {
         is_news
     }
 
-    fn stand_down(&mut self) {
+    pub(super) fn stand_down(&mut self) {
         if self.leading.is_some() {
             self.resign();
         }

@@ -29,6 +29,8 @@ pub struct Status {
     pub waiting: Option<Waiting>,
     /// What is committed in this log is not the group's history. The member must start anew.
     pub has_forked: bool,
+    /// These lead another history than this member's, though no operator has given up any commits.
+    pub rivals: Vec<MemberId>,
 }
 
 /// Why a voter has no quorum. The members named have not been heard from lately.
@@ -56,6 +58,10 @@ pub enum Waiting {
     Commit,
     /// The group has gone on without this member, after a forced recovery.
     Expelled,
+    /// This replica has a commit that no voter has.
+    Replica(MemberId),
+    /// This member has met another history, and its own may be the false one.
+    Contradicted,
 }
 
 impl Node {
@@ -84,6 +90,7 @@ impl Node {
             has_overflowed: self.has_overflowed(),
             recovering: self.recovery.is_some(),
             has_forked: self.has_forked,
+            rivals: self.rivals().collect(),
             waiting: (!has_quorum && self.membership.voters.contains(&self.id))
                 .then(|| self.waiting()),
         }
@@ -92,6 +99,9 @@ impl Node {
     pub(super) fn waiting(&self) -> Waiting {
         if self.is_expelled() {
             return Waiting::Expelled;
+        }
+        if self.yields_to_a_rival() {
+            return Waiting::Contradicted;
         }
         if self.leader().is_some_and(|leader| leader != self.id) {
             return Waiting::Commit;
@@ -118,6 +128,8 @@ impl Node {
             present.copied().filter(|voter| trust(voter) < Trust::Suspect).collect();
         if 2 * empty.len() > voters.len() {
             Waiting::Recovery { empty }
+        } else if let Some(replica) = self.replica_ahead().filter(|_| absent.is_empty()) {
+            Waiting::Replica(replica)
         } else if absent.is_empty() && !self.may_act(self.known_trust()) {
             Waiting::Forming
         } else if self.may_have_been_joined() && self.recovery.is_none() && absent.is_empty() {

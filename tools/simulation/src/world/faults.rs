@@ -239,6 +239,11 @@ impl World {
         self.oracle.forget_after(index);
     }
 
+    /// Expects two histories from now on, as there are once the voters of an earlier membership have gone back.
+    pub fn stop_comparing_histories(&mut self) {
+        self.oracle.is_split = true;
+    }
+
     /// What an operator does when `present` wait for the others. It gives up what they lack.
     pub fn vouch(&mut self, present: &[u64]) {
         let longest = present.iter().map(|&id| self.node(id).last_index()).max();

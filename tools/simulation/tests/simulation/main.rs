@@ -10,6 +10,7 @@ mod old_disks;
 mod reads;
 mod replicas;
 mod restarts;
+mod rollbacks;
 mod standby;
 mod transfers;
 

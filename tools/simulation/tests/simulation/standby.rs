@@ -8,7 +8,7 @@ use crate::membership::insist;
 use crate::replicas::{REPLICAS, with_replicas};
 use crate::{SECOND, TELLINGS, assert_stalled, commit};
 
-fn switch(world: &mut World, from: &[u64], to: &[u64]) {
+pub fn switch(world: &mut World, from: &[u64], to: &[u64]) {
     for (&member, voters) in to.iter().zip(4..) {
         insist(world, to[0], &Change::Promote(MemberId(member)), voters);
     }
@@ -18,7 +18,7 @@ fn switch(world: &mut World, from: &[u64], to: &[u64]) {
 }
 
 /// As the command does, for five seconds.
-fn order_take_over(world: &mut World) {
+pub fn order_take_over(world: &mut World) {
     for _ in 0..50 {
         if world.node(REPLICAS[0]).membership().expelled.is_empty() {
             world.order(REPLICAS[0], |node| node.take_over(REPLICAS.map(MemberId).into(), 0));
