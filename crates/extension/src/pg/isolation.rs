@@ -303,8 +303,9 @@ unsafe extern "C-unwind" fn check_locking(
     source: GucSource::Type,
 ) -> bool {
     use GucSource::{PGC_S_DATABASE, PGC_S_DEFAULT, PGC_S_TEST};
-    // A parallel worker copies every setting of its leader, whose source may be any in an applier.
-    !is_client()
+    // A parallel worker copies every setting of its leader, whose source may be any in an applier. What
+    // the server's own configuration says would reach the clients of this member alone.
+    !is_client() && source >= GucSource::PGC_S_GLOBAL
         || [PGC_S_DEFAULT, PGC_S_DATABASE, PGC_S_TEST].contains(&source)
         || reject(
             c"cannot set interlock.locking for only some sessions",

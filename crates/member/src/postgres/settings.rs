@@ -62,6 +62,23 @@ const RESERVED: &[&str] = &[
     "interlock.write_set_max",
 ];
 
+/// The names under `interlock.` that one member may have its own value for. PostgreSQL ignores a misspelt one.
+const OF_THE_EXTENSION: &[&str] = &[
+    "consistency",
+    "listener_lag_max",
+    "load_balance",
+    "local_ids",
+    "optimistic",
+    "portable_types",
+    "rehearse_convoys",
+    "rehearse_crash_on",
+    "rehearse_error_on",
+    "rehearse_lost_table_locks",
+    "retries",
+    "trial_patience",
+    "yield_to_locks",
+];
+
 /// The member's own sections. A line that is added at the end of the file lands among PostgreSQL's
 /// settings, where any name with a dot would be accepted and do nothing.
 const SECTIONS: &[&str] =
@@ -119,6 +136,7 @@ pub fn objection(name: &str, value: &Value) -> Option<String> {
     let plain = |letter: char| letter.is_ascii_alphanumeric() || "._".contains(letter);
     let mut taken = FIXED.iter().map(|(name, _)| name).chain(RESERVED);
     let prefix = name.split('.').next().unwrap_or_default().to_ascii_lowercase();
+    let is_named = |own: &&str| name.eq_ignore_ascii_case(&format!("interlock.{own}"));
     let objection = if SECTIONS.contains(&prefix.as_str()) {
         &format!("is no setting of PostgreSQL's; move it up into the section [{prefix}]")
     } else if name.is_empty() || !name.chars().all(plain) {
@@ -127,6 +145,10 @@ pub fn objection(name: &str, value: &Value) -> Option<String> {
         "cannot be changed, because the member depends on it"
     } else if value.is_table() || value.is_array() {
         "must be a string, a number or a boolean (quote a name that has a dot in it)"
+    } else if name.eq_ignore_ascii_case("interlock.locking") {
+        "cannot be set for one member; use ALTER DATABASE ... SET interlock.locking"
+    } else if prefix == "interlock" && !OF_THE_EXTENSION.iter().any(is_named) {
+        "is no setting of Interlock's"
     } else {
         return None;
     };
@@ -239,4 +261,18 @@ pub fn line(name: &str, value: &str) -> String {
 /// The gateway has authenticated whoever it connects as, and nobody else can reach the socket.
 pub fn pg_hba_conf() -> String {
     format!("local all all trust\nlocal replication {SYSTEM_ROLE} trust\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_member_takes_only_those_settings_of_the_extension_that_are_its_own_to_choose() {
+        let objection = |name| objection(name, &Value::Boolean(true)).unwrap_or_default();
+        assert!(objection("Interlock.Locking").contains("ALTER DATABASE"));
+        assert!(objection("interlock.optimstic").contains("is no setting"));
+        assert!(objection("interlock.login_role").contains("is no setting"));
+        assert_eq!(objection("Interlock.Optimistic"), "");
+    }
 }
