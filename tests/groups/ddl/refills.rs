@@ -2,6 +2,8 @@
 
 use interlock_tests::{Group, Mode, Session};
 
+use crate::transactions::snapshots::set_locking;
+
 const KEYED: &str = "CREATE TABLE quota (id serial PRIMARY KEY, sold int)";
 const UNKEYED: &str = "CREATE TABLE quota (id serial, sold int)";
 const PARTITIONED: &str = "
@@ -115,4 +117,89 @@ fn a_migration_that_refills_nothing_commits_beside_a_sale() {
         assert_eq!(migrate(&group, &admin, KEYED, COPY, rest), None, "{rest}");
     }
     group.assert_identical();
+}
+
+/// Ways in which a copy misses a sale: the table, what the copy is made of, and the sale.
+const MISSES: [(&str, &str, &str); 6] = [
+    (KEYED, "TABLE quota", "INSERT INTO quota VALUES (9, 1)"),
+    (PARTITIONED, "TABLE quota", "INSERT INTO quota VALUES (9, 1)"),
+    (
+        "CREATE TABLE quota (id serial, sold int) PARTITION BY LIST (id);
+         CREATE TABLE nine PARTITION OF quota FOR VALUES IN (9)",
+        "SELECT * FROM quota WHERE id <> 9",
+        "INSERT INTO quota VALUES (9, 1)",
+    ),
+    (LISTED, "TABLE quota", "ATTACH_NINE; COMMIT; INSERT INTO quota VALUES (9, 1)"),
+    (LISTED, "TABLE quota", "ATTACH_FILLED"),
+    (
+        "CREATE TABLE quota (id serial, sold int); CREATE TABLE nine (LIKE quota)",
+        "TABLE quota",
+        "ALTER TABLE nine INHERIT quota; COMMIT; INSERT INTO nine VALUES (9, 1)",
+    ),
+];
+
+const LISTED: &str = "
+    CREATE TABLE quota (id serial, sold int) PARTITION BY LIST (id); CREATE TABLE nine (LIKE quota);
+    CREATE TABLE eight (LIKE quota); INSERT INTO eight VALUES (8, 1)";
+
+/// Every copy here is empty, so no refill inserts a row.
+#[test]
+fn no_refill_in_any_mode_drops_a_sale_that_its_copy_has_missed() {
+    let refills = [
+        "TRUNCATE quota; INSERT INTO quota TABLE copy",
+        "LOCK quota; TRUNCATE quota; INSERT INTO quota TABLE copy",
+        "TRUNCATE quota; WITH it AS (INSERT INTO quota TABLE copy) SELECT",
+        "TRUNCATE quota; MERGE INTO quota USING copy ON false WHEN NOT MATCHED THEN INSERT VALUES (copy.id)",
+        "TRUNCATE quota; COPY quota FROM '/dev/null'",
+        "DROP TABLE quota CASCADE; CREATE TABLE quota AS TABLE copy",
+    ];
+    let modes = [
+        ("off", "BEGIN"),
+        ("off", "BEGIN ISOLATION LEVEL REPEATABLE READ"),
+        ("off", "BEGIN; SET LOCAL interlock.consistency = auto"),
+        ("on", "BEGIN"),
+    ];
+    let group = Group::in_mode(Mode::Default, 1);
+    let mut losses = Vec::new();
+    for (locking, begin) in modes {
+        set_locking(&group, locking);
+        let (admin, seller) = (group.superuser(1), group.superuser(1));
+        for (table, query, sale) in MISSES {
+            admin.run(&format!("DROP TABLE IF EXISTS quota, nine, eight CASCADE; {table}"));
+            let sale = sale
+                .replace("ATTACH_NINE", "ALTER TABLE quota ATTACH PARTITION nine FOR VALUES IN (9)")
+                .replace(
+                    "ATTACH_FILLED",
+                    "ALTER TABLE quota ATTACH PARTITION eight FOR VALUES IN (8)",
+                );
+            admin.run(&format!("{begin}; CREATE TEMP TABLE copy AS {query}; SAVEPOINT copied"));
+            seller.run(&sale);
+            for refill in refills {
+                let code = admin.try_run(refill).err().map(|it| it.code);
+                losses.extend(
+                    (code.as_deref() != Some("40001"))
+                        .then(|| (locking, begin, sale.clone(), refill)),
+                );
+                admin.run("ROLLBACK TO copied");
+            }
+            admin.run("ROLLBACK");
+        }
+    }
+    assert_eq!(losses, []);
+}
+
+#[test]
+fn with_locking_on_a_refill_commits_only_if_its_copy_is_current() {
+    let group = Group::in_mode(Mode::Default, 2);
+    set_locking(&group, "on");
+    let admin = group.session(2);
+    for (table, refill) in REFILLS {
+        assert_eq!(
+            migrate(&group, &admin, table, COPY, refill).as_deref(),
+            Some("40001"),
+            "{refill}"
+        );
+        let after = format!("LOCK quota; {COPY}; {refill}");
+        assert_eq!(migrate(&group, &admin, table, "SELECT", &after), None, "{refill}");
+    }
 }

@@ -12,6 +12,7 @@ pub mod last_holders;
 pub mod lasting;
 pub mod late_barrier;
 pub mod late_holder;
+pub mod lineage;
 pub mod missed_tables;
 pub mod owed;
 pub mod patience;

@@ -10,9 +10,9 @@ use pgrx::PgRelation;
 use pgrx::pg_sys::{self, Oid};
 
 use super::{class_of, names, page};
-use crate::capture::transaction::{self, snapshot};
-use crate::data::last_change;
+use crate::capture::transaction;
 use crate::data::table::LockKeys;
+use crate::locks::lineage;
 use crate::pg::backend::pointers;
 use crate::pg::catalog::{self, Class};
 use crate::pg::link;
@@ -32,9 +32,9 @@ pub(super) fn check(sequence: &PgRelation, from: State, to: State, is_literal: b
         let drawers = vec![Claim::exclusive(keys.drawers())];
         transaction::known_rival(since, keys.writers, drawers).is_some()
     };
-    for table in catalog::replicated(snapshot::used()) {
+    for table in catalog::replicated(lineage::used_families()) {
         if let Some(seen) = discards::read_at(table.0.oid)
-            && last_change::of_rows(table.0.oid) > seen
+            && lineage::last_change(table.0.oid) > seen
             && (!is_literal && tables_of_statement().contains(&table.0.oid)
                 || has_another_drawn(seen)
                 || tables_numbered_by(sequence).contains(&table.0.oid))
@@ -50,7 +50,7 @@ fn is_at_stake(sequence: &Class) -> bool {
         && sequence.is(pg_sys::RELKIND_SEQUENCE)
         && sequence.is_replicated()
         && !table_locks::has_created(sequence.0.oid)
-        && catalog::replicated(snapshot::used()).iter().any(may_be_behind)
+        && catalog::replicated(lineage::used_families()).iter().any(may_be_behind)
 }
 
 /// Whether the value of this call of `setval` is written out, and so owes nothing to the running statement's tables.

@@ -20,6 +20,8 @@ struct State {
     /// The relations that its statements have read or written. A savepoint's rollback removes
     /// none, because the client has seen what they returned.
     used: IndexSet<Oid, FxBuildHasher>,
+    /// For each move of the snapshot, how many of those had been used before it, and where it was until then.
+    moves: Vec<(usize, Position)>,
     /// A statement has run with the snapshot. One that was only parsed or prepared has not.
     has_run: bool,
     /// When the message began in which a query fixed the snapshot, until a query of another runs.
@@ -37,6 +39,7 @@ struct State {
 static STATE: Local<State> = Local::new(State {
     position: None,
     used: IndexSet::with_hasher(FxBuildHasher),
+    moves: Vec::new(),
     has_run: false,
     fixed_in: None,
     has_ended: false,
@@ -157,6 +160,9 @@ pub fn advance() -> bool {
     }
     STATE.with(|it| {
         (it.position, it.has_moved) = (Some(new), true);
+        if it.moves.last().map_or(0, |last| last.0) < it.used.len() {
+            it.moves.push((it.used.len(), old));
+        }
         if last_change::of_schema() > old {
             it.before_schema_change.get_or_insert(old);
         }
@@ -262,6 +268,16 @@ pub fn has_planned(relation: Oid) -> bool {
     STATE.with(|it| it.used.contains(&relation))
 }
 
+/// Where the transaction's one snapshot was when it first used this relation. A move leaves the relation
+/// as it was, but not the partitions that no plan has named.
+pub fn position_of_use(relation: Oid) -> Position {
+    let before_move = STATE.with(|it| {
+        let number = it.used.get_index_of(&relation)?;
+        it.moves.iter().find(|&&(used, _)| number < used).map(|&(_, before)| before)
+    });
+    before_move.unwrap_or_else(position)
+}
+
 /// Whether an earlier statement has read or written this relation. A truncation is a write.
 pub fn has_used(relation: Oid) -> bool {
     let mut found = has_planned(relation);
@@ -294,6 +310,7 @@ pub fn forget() {
         (it.position, it.has_moved, it.is_fixed) = (None, false, false);
         (it.before_schema_change, it.has_run, it.fixed_in) = (None, false, None);
         (it.has_ended, it.is_imported) = (false, false);
+        it.moves.clear();
         it.used.clear();
         it.used.shrink_to(KEPT_RELATIONS_MAX);
     });

@@ -11,8 +11,8 @@ use interlock_writeset::{Claim, Position};
 use pgrx::pg_sys::{self, AlterTableType, Oid};
 
 use super::{snapshots, table_locks};
-use crate::capture::transaction::{self, snapshot};
-use crate::data::last_change;
+use crate::capture::transaction::{self, snapshot, start};
+use crate::locks::{lineage, refills};
 use crate::pg::catalog::{self, Class, null};
 use crate::pg::tree::Tree;
 use crate::pg::{barriers, isolation};
@@ -28,7 +28,7 @@ pub fn check(tables: impl IntoIterator<Item = (Oid, Name)>) {
         let Some(seen) = read_at(table) else { continue };
         // The claim comes first. It meets the writers that are not yet visible, and the others are recorded.
         transaction::claim_late(Claim::exclusive(name.key()), &name.relation);
-        if last_change::of_rows(table) > seen {
+        if lineage::last_change(table) > seen {
             overtaken.push((table, name));
         }
     }
@@ -47,15 +47,28 @@ pub fn check_in_place(tables: &[Class]) {
 pub fn read_at(table: Oid) -> Option<Position> {
     // A sequence is read at its newest, whatever the snapshot.
     let is_sequence = || Class::of(table).is_some_and(|it| it.is(pg_sys::RELKIND_SEQUENCE));
-    if !snapshot::has_planned(table) || table_locks::has_created(table) || is_sequence() {
+    if lineage::used_through(table).is_empty() || table_locks::has_created(table) || is_sequence() {
         return None;
     }
     match isolation::is_read_committed() {
         // Each statement has passed a barrier, unless the client has asked for fewer.
-        true => table_locks::first_use(table, pg_sys::NoLock)
-            .filter(|_| !barriers::is_each_statement_synchronized()),
-        false => Some(snapshot::position()),
+        true => first_use(table).filter(|_| !barriers::is_each_statement_synchronized()),
+        false => lineage::used_through(table).into_iter().map(snapshot::position_of_use).min(),
     }
+}
+
+fn first_use(table: Oid) -> Option<Position> {
+    let users = lineage::used_through(table).into_iter();
+    users.filter_map(|it| table_locks::first_use(it, pg_sys::NoLock)).min()
+}
+
+/// The running statement has truncated or dropped this table.
+pub fn note_emptied(table: Oid) {
+    let is_used = !lineage::used_through(table).is_empty();
+    // The start may have moved past commits to partitions that no plan has named.
+    let start = (is_used && isolation::first_writer_wins()).then(start::position);
+    let used_at = start.into_iter().chain(first_use(table)).min();
+    refills::note_emptied(table, used_at);
 }
 
 /// Checks the tables that a statement has dropped, renamed or parted from a parent, or in which it has

@@ -157,7 +157,7 @@ pub fn truncate(utility: &Utility) {
     sequences::private::note_changed(&locked);
     claims::claim_locked(&[]);
     discards::check_in_place(&tables);
-    tables.iter().for_each(|table| crate::locks::refills::note_emptied(table.0.oid));
+    tables.iter().for_each(|table| discards::note_emptied(table.0.oid));
 }
 
 /// Has the appliers empty these tables, make the changes `between`, and put our rows back.
@@ -202,6 +202,11 @@ pub fn create_as(utility: &Utility) {
     };
     let table = class.0.oid;
     record::refuse_unlogged();
+    // SAFETY: such a statement says where its rows go.
+    let has_data = |it: &pg_sys::CreateTableAsStmt| unsafe { !(*it.into).skipData };
+    if tree.get().is_none_or(has_data) {
+        crate::locks::refills::check_insert(table);
+    }
 
     let is_view = class.is(pg_sys::RELKIND_MATVIEW);
     let text = if is_view { source_text(utility) } else { definition_of(table) };

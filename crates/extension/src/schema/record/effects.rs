@@ -150,6 +150,7 @@ pub fn on_object_access(access: ObjectAccessType::Type, catalog: Oid, object: Oi
             let former = class.as_ref().map(|class| (object, class.name()));
             let is_table = class.is_some_and(|it| !it.is(pg_sys::RELKIND_SEQUENCE));
             let discarded = (is_table && access == ObjectAccessType::OAT_DROP).then_some(object);
+            discarded.filter(|_| is_client()).into_iter().for_each(crate::locks::lineage::note);
             let is_dying = access == ObjectAccessType::OAT_DROP && part == 0 && places.permanent;
             let dying = is_dying.then(|| Dying::of(catalog, object)).flatten();
             note(|effects| {

@@ -240,7 +240,7 @@ fn claim_against_writers(tree: Tree, targets: &Targets, effects: &Effects, trace
     claims::claim_former_names(effects);
     discards::check_statement(tree, targets, effects);
     let dropped = effects.discarded.iter().copied().filter(|&it| Class::of(it).is_none());
-    dropped.for_each(crate::locks::refills::note_emptied);
+    dropped.for_each(discards::note_emptied);
     if tree.tag() == NodeTag::T_RenameStmt {
         claims::claim_index_names(&targets.relations);
     }

@@ -1,0 +1,67 @@
+//! Knows through which of its ancestors a transaction has used a table.
+//!
+//! A query of a parent says something of every table below it, also of one that was pruned or attached only later.
+//! A schema change can part a table from its ancestors, so they are noted before that.
+
+use interlock_changes::schema::Name;
+use interlock_writeset::Position;
+use pgrx::pg_sys::Oid;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use crate::capture::transaction::snapshot;
+use crate::data::last_change;
+use crate::pg::catalog::{self, Class};
+use crate::pg::compat;
+use crate::pg::lifetime::PerTransaction;
+
+/// A table and all its ancestors, with their names.
+pub type Lineage = Vec<(Oid, Name)>;
+
+/// From before the transaction's schema changes could move them.
+static FIRST: PerTransaction<FxHashMap<Oid, Lineage>> =
+    PerTransaction::cleared_by(FxHashMap::with_hasher(FxBuildHasher), |all| *all = <_>::default());
+
+pub fn present(table: Oid) -> Lineage {
+    let (mut lineage, mut unvisited) = (Lineage::new(), vec![table]);
+    while let Some(next) = unvisited.pop() {
+        if let Some(class) = Class::of(next).filter(|_| lineage.iter().all(|it| it.0 != next)) {
+            lineage.push((next, class.name()));
+            unvisited.extend(compat::parents_of(next));
+        }
+    }
+    lineage
+}
+
+/// The lineage that was noted, or else the present one.
+pub fn first(table: Oid) -> Lineage {
+    FIRST.with(|all| all.get(&table).cloned()).unwrap_or_else(|| present(table))
+}
+
+pub fn note(table: Oid) {
+    if !FIRST.with(|all| all.contains_key(&table)) {
+        let lineage = present(table);
+        FIRST.with(|all| all.insert(table, lineage));
+    }
+}
+
+/// The relations that the transaction has used, and all that are below them now.
+pub fn used_families() -> Vec<Oid> {
+    let has_children = |&table: &Oid| Class::of(table).is_some_and(|it| it.0.relhassubclass);
+    let mut tables = snapshot::used();
+    tables.extend(snapshot::used().into_iter().filter(has_children).flat_map(catalog::family));
+    tables
+}
+
+/// Those of a table and its ancestors that a statement has used.
+pub fn used_through(table: Oid) -> Vec<Oid> {
+    let ancestors = first(table).into_iter().map(|it| it.0).filter(|&it| it != table);
+    ancestors.chain([table]).filter(|&it| snapshot::has_planned(it)).collect()
+}
+
+/// The last commit that may have given the table rows which a use of it has missed.
+pub fn last_change(table: Oid) -> Position {
+    // To attach a table brings all its rows, and locks it as a redefinition does.
+    let has_used_ancestor = used_through(table).iter().any(|&it| it != table);
+    let attached = has_used_ancestor.then(|| last_change::of_definition(table));
+    last_change::of_rows(table).max(attached.unwrap_or_default())
+}
