@@ -5,6 +5,8 @@
 //! clients. So whenever the client, the path or the role changes, each function that was compiled
 //! under another is made to look replaced, and each that was compiled under this one is made valid
 //! again. Only one that is called in between is compiled anew.
+//!
+//! From 18 on a backend also keeps functions in SQL, with the rights to the schemas that they name. Those are forgotten.
 
 use std::ffi::{CStr, c_char, c_void};
 use std::hash::{BuildHasher, Hash, RandomState};
@@ -87,9 +89,6 @@ pub fn watch_settings() {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn assign_strings(value: bool, _extra: *mut c_void) {
-    if STATE.with(|it| it.context.has_standard_strings != value) {
-        compat::forget_sql_functions();
-    }
     change(|it| it.has_standard_strings = value);
 }
 
@@ -157,6 +156,10 @@ fn change(edit: impl FnOnce(&mut Context)) {
         if state.context != before {
             state.has_context_changed = true;
             state.hide_others();
+        }
+        // PostgreSQL itself analyzes a function in SQL again under another path.
+        if state.context != (Context { search_path: state.context.search_path, ..before }) {
+            compat::forget_sql_functions();
         }
     });
 }
