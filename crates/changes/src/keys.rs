@@ -93,6 +93,12 @@ pub fn login(role: &str) -> Key {
     within(ROLES, role.as_bytes())
 }
 
+/// Exclusive for a schema change that may take a right from the role with this name, or from all if that is
+/// `public`. Shared by a write set that has used that role's rights, and may have missed such a change.
+pub fn rights(role: &str) -> Key {
+    within(within(DDL, b"\0rights"), role.as_bytes())
+}
+
 /// Shared by an order to end the sessions of the role with this name; exclusive for its renaming.
 pub fn role(name: &str) -> Key {
     within(DDL, name.as_bytes())

@@ -79,6 +79,7 @@ pub extern "C-unwind" fn _PG_init() {
     feed::install();
     busy_rows::install();
     table::watch_catalog();
+    capture::transaction::rights::watch_catalog();
     schema::fixed_path::watch_catalog();
     schema::replay::unbuilt::install();
     schema::online::worker::register();

@@ -147,6 +147,13 @@ pub fn mentions(text: &[u8], names: &[&str]) -> bool {
     words.any(|word| names.iter().any(|name| word.eq_ignore_ascii_case(name.as_bytes())))
 }
 
+/// Whether a statement writes one table, names no other and returns no rows. It errs towards no.
+pub fn is_plain_write(text: &[u8]) -> bool {
+    let mut words = Words(text);
+    (words.take("insert into") || words.take("update") || words.take("delete from"))
+        && !mentions(words.0, &["from", "returning", "select", "table", "using"])
+}
+
 /// At least as many as a string has of statements that neither begin nor end a block.
 pub fn most_statements(text: &[u8]) -> u32 {
     let pieces = text.split(|&byte| byte == b';');

@@ -44,6 +44,10 @@ impl RecentCommits {
         self.last_sweeping.store(at.0, Relaxed);
     }
 
+    pub fn last_sweeping(&self) -> Position {
+        Position(self.last_sweeping.load(Relaxed))
+    }
+
     pub fn may_have_rival(&self, claims: &[Claim], since: Position) -> bool {
         let rivals = claims.iter().flat_map(|it| it.rivals()).map(|it| self.slot(it));
         rivals.chain([&self.last_sweeping]).any(|it| it.load(Relaxed) > since.0)

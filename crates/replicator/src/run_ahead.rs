@@ -27,6 +27,21 @@ impl Replicator {
         }
     }
 
+    /// Waits until every change to the schema or to rights that was acknowledged anywhere before this call
+    /// is visible here. Other commits need not be.
+    pub async fn synchronize_catalogs(&self) -> Result<(), Unavailable> {
+        if self.synchronize_log().await.is_ok() && self.catalog_version().is_some() {
+            return Ok(());
+        }
+        self.synchronize().await
+    }
+
+    /// Stays the same only while this member's catalogs do. There is none while they may be about to change.
+    pub fn catalog_version(&self) -> Option<Position> {
+        let visible = self.shared.applied.borrow().position;
+        Some(self.shared.recent_commits.last_sweeping()).filter(|&it| it <= visible)
+    }
+
     /// Whether a statement that saw the commits up to `seen` would have done the same after all that are certified here.
     pub fn has_missed_nothing(&self, lead: Lead, seen: Position, checks: &[Claim]) -> bool {
         self.standing() == Standing::Online

@@ -6,6 +6,7 @@ mod key_names;
 mod local_commits;
 mod names;
 pub mod paths;
+mod revokes;
 mod secrets;
 mod sessions;
 

@@ -12,7 +12,8 @@ use crate::capture::reads;
 use crate::data::last_change;
 use crate::data::table::Table;
 use crate::pg::backend::Local;
-use crate::pg::{catalog, isolation};
+use crate::pg::{barriers, catalog, isolation};
+use crate::session::privileged;
 
 static SNAPSHOT: Local<Snapshot> = Local::new(null_mut());
 
@@ -51,7 +52,10 @@ pub unsafe fn start(query: *mut QueryDesc, build: impl FnOnce()) {
     // SAFETY: a query that is starting has a plan, whose relations are locked.
     unsafe {
         let planned = &*(*query).plannedstmt;
-        if !admission::admits_plan(planned) {
+        // Only a backend can check those, and a `local` read needs no check.
+        let needs_check = privileged::has_unchecked()
+            && (planned.commandType != CmdType::CMD_SELECT || !barriers::is_local());
+        if needs_check || !admission::admits_plan(planned) {
             stop(Reason::NotAdmitted);
         }
         functions::before_query(planned);

@@ -10,6 +10,7 @@ use super::attempt::stop;
 use super::heap;
 use super::log::{self, Action, Entry};
 use crate::capture::transaction::order::{self, Need};
+use crate::capture::transaction::rights;
 use crate::data::keys::{Strength, strength_of};
 use crate::data::table::{LockKeys, Tuple, Version, tid_of};
 use crate::pg::catalog::{self, Class};
@@ -59,6 +60,31 @@ impl Parts {
         if log::with(|log| log.new_entries().iter().any(|it| it.write().is_some())) {
             self.encode_history();
         }
+        if rights::are_always_claimed()
+            && log::with(|it| it.has_rows() && !it.new_entries().is_empty())
+        {
+            self.encode_rights();
+        }
+    }
+
+    /// Makes the part with the claims on the rights that the transaction has used.
+    fn encode_rights(&mut self) {
+        let used_at = |it: &Entry| match it.action {
+            Action::Used(_, seen) | Action::Drew(seen) => Some((it.relation, seen)),
+            Action::Wrote { .. } | Action::Locked { .. } => None,
+        };
+        let uses: Vec<_> = log::with(|log| log.entries.iter().filter_map(used_at).collect());
+        let Some(since) = uses.iter().map(|it| it.1).min() else { return };
+        let claims = rights::claims_for(Vec::new(), uses.iter().map(|it| it.0));
+        Part {
+            relation: pg_sys::AuthIdRelationId.to_u32(),
+            name: rights::BLAMED_TABLE,
+            claims: Vec::new(),
+            late_claims: claims.into_iter().map(|claim| (since, claim)).collect(),
+            drawn_at: None,
+            changes: &[],
+        }
+        .put(&mut self.bytes);
     }
 
     /// Makes the part that belongs to no relation: all the writes so far in their order, if the group has a slot.

@@ -13,6 +13,17 @@ pub const SYNCHRONIZED: c_int = 2;
 /// The setting's present value.
 pub static mut LEVEL: c_int = SYNCHRONIZED;
 
+pub fn is_synchronized() -> bool {
+    // SAFETY: a plain global.
+    unsafe { LEVEL == SYNCHRONIZED }
+}
+
+/// Whether the client reads without regard to the group.
+pub fn is_local() -> bool {
+    // SAFETY: a plain global.
+    unsafe { LEVEL == LOCAL }
+}
+
 /// Whether the gateway passes a barrier for each message of this transaction.
 pub fn is_each_statement_synchronized() -> bool {
     // SAFETY: a plain global.

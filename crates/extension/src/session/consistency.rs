@@ -15,15 +15,15 @@ use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgSqlErrorCode, pg_gua
 
 use super::barriers::{self, Reads};
 use super::settings::Settings;
-use crate::capture::transaction::{snapshot, statement};
+use crate::capture::transaction::{rights, snapshot, statement};
 use crate::locks;
 use crate::pg::backend::{Local, message_start};
-use crate::pg::barriers::{LEVEL, LOCAL, SYNCHRONIZED, is_each_statement_synchronized};
+use crate::pg::barriers::{LEVEL, SYNCHRONIZED, is_each_statement_synchronized, is_local};
 use crate::pg::error::{fail, raise};
 use crate::pg::lifetime::PerClient;
 use crate::pg::lifetime::PerTransaction;
 use crate::pg::settings::{builtin, is_client};
-use crate::pg::{isolation, link};
+use crate::pg::{catalog, isolation, link};
 
 const CONSISTENCY_NAME: &CStr = c"interlock.consistency";
 const RETRIES_NAME: &CStr = c"interlock.retries";
@@ -129,12 +129,6 @@ unsafe extern "C-unwind" fn assigned(level: c_int, _extra: *mut c_void) {
     }
 }
 
-/// Whether the client reads without regard to the group.
-fn is_local() -> bool {
-    // SAFETY: a plain global.
-    unsafe { LEVEL == LOCAL }
-}
-
 fn is_barrier_due() -> bool {
     // A function's barrier does not stand for a level that outlasts the call.
     let is_due = BARRIER_DUE.get() || IS_UNTOLD.get() && !is_set_by_function();
@@ -216,6 +210,16 @@ pub fn before_statement(reads: impl FnOnce() -> Reads) {
         pass_barrier();
         locks::recheck_before_next_statement();
         let _ = snapshot::advance();
+    }
+    if !is_local() || crate::capture::convoy::is_running() {
+        super::privileged::check();
+    }
+    // With one snapshot, only the first statement of a message has passed a barrier.
+    let is_later = !isolation::is_read_committed() && !barriers::has_just_passed();
+    // SAFETY: it only reads a global, which the queries behind a foreign key set.
+    let is_clients = || !catalog::is_querying() && unsafe { !pg_sys::InNoForceRLSOperation() };
+    if (is_later || rights::are_always_claimed()) && is_clients() {
+        rights::note_unsynchronized_use();
     }
     isolation::before_statement();
     check_staleness(false);

@@ -23,6 +23,7 @@ mod pins;
 mod placeholders;
 mod plans;
 pub mod portals;
+pub mod privileged;
 pub mod query_text;
 mod saved;
 pub mod search_path;
@@ -224,6 +225,7 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                     local_ids::snapshots::before_import(set);
                     transaction::snapshot::note_imported();
                 }
+                privileged::before_set(set);
                 run();
                 if imports {
                     crate::schema::online::young_indexes::after_import();
@@ -333,7 +335,11 @@ pub fn before_function(function: pg_sys::Oid) {
     plans::before_function(function);
     local_ids::transaction_ids::before_function(function);
     match function.to_u32() {
-        pg_sys::F_SET_CONFIG => SETTINGS_TOUCHED.set(true),
+        pg_sys::F_SET_CONFIG => {
+            SETTINGS_TOUCHED.set(true);
+            privileged::before_set_config();
+        }
+        pg_sys::F_SETVAL_REGCLASS_INT8 | pg_sys::F_SETVAL_REGCLASS_INT8_BOOL => privileged::check(),
         pg_sys::F_SETSEED => pins::seeded(),
         // Functions in C, such as pg_trgm's `set_limit`, change settings with no statement.
         oid if oid >= pg_sys::FirstNormalObjectId && is_volatile_c(function) => {
@@ -368,11 +374,13 @@ pub fn before_commit() {
         locks::check_not_lost(!transaction::has_changes());
     }
     notify::add_to_write_set();
+    privileged::before_commit();
     if SETTINGS_TOUCHED.get() {
         if settings::is_seed_set() {
             pins::seeded();
         }
         let mut settings = Settings::read();
+        settings.unchecked = privileged::unchecked_among(&settings);
         settings.placeholders = placeholders::names();
         BACKEND.with(|backend| backend.pending = Some(settings));
     }

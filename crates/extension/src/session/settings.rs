@@ -33,6 +33,8 @@ pub struct Settings {
     defaults: BTreeMap<CString, Value>,
     /// From `SET` and `set_config`.
     sets: BTreeMap<CString, Value>,
+    /// Those of `sets` whose [rights were checked without a barrier](super::privileged).
+    pub unchecked: BTreeSet<CString>,
     /// The custom settings that the session has ever set, even if they have no value now. It must
     /// come last, for [`Session::values`](interlock_link::Session::values).
     pub placeholders: BTreeSet<CString>,
@@ -67,8 +69,12 @@ fn remember(variable: &config_generic) {
 }
 
 impl Settings {
-    pub const NONE: Self =
-        Self { defaults: BTreeMap::new(), sets: BTreeMap::new(), placeholders: BTreeSet::new() };
+    pub const NONE: Self = Self {
+        defaults: BTreeMap::new(),
+        sets: BTreeMap::new(),
+        unchecked: BTreeSet::new(),
+        placeholders: BTreeSet::new(),
+    };
 
     /// The settings this backend will have once the running transaction has committed.
     pub fn read() -> Self {
@@ -86,7 +92,7 @@ impl Settings {
 
     /// These settings as they have turned out, once installed.
     pub fn read_again(self) -> Self {
-        Self { placeholders: self.placeholders, ..Self::read() }
+        Self { unchecked: self.unchecked, placeholders: self.placeholders, ..Self::read() }
     }
 
     /// Makes these the backend's settings. Must be the only thing its transaction does.
@@ -142,6 +148,40 @@ impl Settings {
         roles.any(|(_, value)| identity::is_by_name(&value.text))
     }
 
+    /// The names of the `SET`s that took a right.
+    pub fn set_by_right(&self) -> impl Iterator<Item = &CStr> {
+        self.sets.keys().map(CString::as_c_str).filter(|name| takes_right(name))
+    }
+
+    pub fn has_same_set(&self, other: &Self, name: &CStr) -> bool {
+        self.sets.get(name) == other.sets.get(name)
+    }
+
+    /// Whether the catalogs would allow that `SET` now.
+    pub fn has_right_to(&self, name: &CStr) -> bool {
+        let role_in = |name: &CStr| {
+            let role = identity::to_name(&self.sets.get(name)?.text);
+            // SAFETY: it is a C string. No role is called `none`.
+            Some(unsafe { pg_sys::get_role_oid(role.as_ptr(), true) }).filter(|it| it.to_u32() != 0)
+        };
+        // SAFETY: a transaction is running, and any role may be asked about.
+        unsafe {
+            let login = pg_sys::GetAuthenticatedUserId();
+            let user = role_in(AUTHORIZATION).unwrap_or(login);
+            if name == AUTHORIZATION {
+                user == login || pg_sys::superuser_arg(login)
+            } else if name == ROLE {
+                role_in(ROLE).is_none_or(|role| compat::may_become(user, role))
+            } else {
+                self.sets.get(name).is_none_or(|value| {
+                    let right = pg_sys::ACL_SET as pg_sys::AclMode;
+                    pg_sys::pg_parameter_aclcheck(name.as_ptr(), value.role.into(), right)
+                        == pg_sys::AclResult::ACLCHECK_OK
+                })
+            }
+        }
+    }
+
     /// Equal for sessions that would parse every statement alike.
     pub fn parsing(&self) -> u64 {
         self.hash_of(OF_ANALYSIS.into_iter().chain(OF_PARSING))
@@ -174,6 +214,21 @@ fn roles_first(values: &BTreeMap<CString, Value>) -> impl Iterator<Item = (&CStr
         [AUTHORIZATION, ROLE].into_iter().filter_map(|name| Some((name, values.get(name)?)));
     let all = values.iter().map(|(name, value)| (name.as_c_str(), value));
     roles.chain(all.filter(|it| !identity::holds_role(it.0)))
+}
+
+/// Whether not every role may give this setting any value.
+pub fn takes_right(name: &CStr) -> bool {
+    // SAFETY: records live as long as the process.
+    compat::find_guc(name).is_some_and(|found| is_privileged(unsafe { &*found }))
+}
+
+/// Whether the running transaction has changed such a setting, if only for itself.
+pub fn has_set_any_by_right() -> bool {
+    variables().any(|it| !it.stack.is_null() && is_privileged(it))
+}
+
+fn is_privileged(variable: &config_generic) -> bool {
+    variable.context == pg_sys::GucContext::PGC_SUSET || identity::holds_role(name_of(variable))
 }
 
 /// Whether the setting is fixed when a backend starts, which a pooled backend did long ago.

@@ -183,6 +183,8 @@ fn terminate(role: Oid) {
         transaction::claim_from(seen, claim, "a role");
         return note(RoleEvent::Terminated { role: role.to_u32(), spared });
     }
+    super::privileged::check();
+    transaction::rights::check_now();
     let set = WriteSet { snapshot: seen, claims: vec![claim], ..WriteSet::default() };
     if claims::commit_apart(&change, set) != Verdict::Commit {
         let message = "could not serialize access due to a concurrent change to the role";

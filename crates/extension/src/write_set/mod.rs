@@ -91,6 +91,7 @@ pub fn uncaptured<R>(run: impl FnOnce() -> R) -> R {
 /// about to do something that takes effect at once, whether it commits or not.
 pub fn before_immediate_effect() {
     crate::locks::check_not_lost(false);
+    transaction::rights::check_now();
     if crate::pg::isolation::is_read_committed() {
         return;
     }

@@ -213,6 +213,10 @@ pub struct Conversation {
     needs_first_barrier: bool,
     /// Messages that start before this had arrived when the last barrier began.
     synchronized_before: u64,
+    /// Likewise for the last one that stood only for rights.
+    rights_known_before: u64,
+    /// The barrier that is needed now is such a one, since the transaction has its snapshot.
+    needs_only_rights: bool,
     /// The message that goes ahead although its barrier has failed, since it only resets the session.
     barrier_waived_at: Option<u64>,
 
@@ -285,6 +289,8 @@ impl Conversation {
             unique,
             needs_first_barrier: true,
             synchronized_before: 0,
+            rights_known_before: 0,
+            needs_only_rights: false,
             barrier_waived_at: None,
             backend: None,
             loan: Loan::default(),
@@ -394,6 +400,15 @@ impl Conversation {
 
     pub fn synchronized(&mut self, received: u64) {
         self.synchronized_before = received;
+    }
+
+    /// Whether [`Need::Barrier`] is only for changes to rights. [`Self::knows_rights`] then ends it.
+    pub fn needs_only_rights(&self) -> bool {
+        self.needs_only_rights
+    }
+
+    pub fn knows_rights(&mut self, received: u64) {
+        self.rights_known_before = received;
     }
 
     pub fn lease(&mut self, backend: Box<Backend>) {
@@ -563,7 +578,7 @@ impl Conversation {
     fn ready(&mut self) {
         self.output.release();
         // What has arrived already begins only now, so it needs a barrier of its own.
-        self.synchronized_before = 0;
+        (self.synchronized_before, self.rights_known_before) = (0, 0);
         self.barrier_waived_at = None;
         let Cycle { may_have_committed, follows_commit, is_whole_reset, .. } = self.cycle;
         let follows_commit = may_have_committed || follows_commit && is_whole_reset;

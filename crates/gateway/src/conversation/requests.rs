@@ -338,7 +338,7 @@ impl Conversation {
     }
 
     /// Stops a message that may take a snapshot staler than its client is promised. Parse takes
-    /// one too.
+    /// one too. One that keeps its transaction's snapshot still goes by the newest rights.
     fn check_freshness(&mut self, message: Message, conditions: &Conditions) -> Option<Step> {
         use Request::*;
         let kind = message.head.alone();
@@ -351,8 +351,6 @@ impl Conversation {
         let takes_none = matches!(message.request, Close(_) | Flush | Sync)
             || matches!(message.request, Execute { portal, .. } if !may_read(portal))
             || matches!(message.request, Describe(Target::Portal(_)))
-            || self.keeps_lane_snapshot()
-                && !matches!(message.request, Query { text } if sql::may_hold_several(text))
             || kind.ends_block();
         let has_one = self.has_run_in_lane()
             || matches!(&self.transaction, Transaction::Running(it)
@@ -363,16 +361,22 @@ impl Conversation {
             }
             _ => self.session.consistency,
         };
-        let may_take_another = consistency == Some(Consistency::Synchronized)
+        let is_synchronized = consistency == Some(Consistency::Synchronized);
+        let is_fixed = self.keeps_lane_snapshot()
+            || matches!(&self.transaction, Transaction::Running(it) if it.snapshots.is_fixed());
+        let may_take_another = is_synchronized
             && (self.session.locking
-                || !matches!(&self.transaction, Transaction::Running(it) if it.snapshots.is_fixed())
+                || !is_fixed
                 || matches!(message.request, Query { text } if sql::may_hold_several(text)));
         let is_waived = self.barrier_waived_at.is_some_and(|at| {
             self.cycle.is_whole_reset || at == message.at && self.only_resets(message)
         });
-        if takes_none || is_waived || has_one && !may_take_another {
+        let keeps_snapshot = has_one && !may_take_another;
+        let needs_rights = || is_synchronized && self.may_reveal_by_a_right(message);
+        if takes_none || is_waived || keeps_snapshot && !needs_rights() {
             return None;
         }
+        self.needs_only_rights = keeps_snapshot;
         let wants_barrier = match consistency {
             Some(Consistency::Local) => false,
             Some(Consistency::Synchronized) => true,
@@ -380,6 +384,7 @@ impl Conversation {
         };
         let needs_barrier = wants_barrier
             && message.at >= self.synchronized_before
+            && !(keeps_snapshot && message.at < self.rights_known_before)
             && !self.is_past_barrier_in_lane();
         if !self.expected.is_empty() {
             // Only the replies can tell whether a snapshot has been taken.
@@ -399,6 +404,20 @@ impl Conversation {
         let is_housekeeping = self.housekeeping_in(message.request).is_some();
         self.turn_away(kind, is_housekeeping, Some(Cause::Unavailable), error);
         Some(Step::Again)
+    }
+
+    /// Whether a message may show its client what only a right allows. A lane's plain write does not, and its
+    /// rights are certified with it. The backend sees to those of a setting.
+    fn may_reveal_by_a_right(&self, message: Message) -> bool {
+        let text = match message.request {
+            Request::Query { text } | Request::Parse { text, .. } => Some(text),
+            Request::Bind { statement, .. } => self.statements.get(statement).map(|it| &*it.text),
+            _ => None,
+        };
+        let is_blind = || self.stays_in_lane() && text.is_some_and(sql::is_plain_write);
+        !matches!(message.head.alone(), Kind::Setting | Kind::Empty)
+            && !matches!(self.housekeeping_in(message.request), Some((_, None)))
+            && !is_blind()
     }
 
     /// The barrier that a message waits for has failed.

@@ -14,13 +14,15 @@ use super::event_loop::EventLoop;
 #[derive(Clone, Copy)]
 pub enum Depth {
     Certified,
+    /// Those that changed the schema or rights are visible.
+    Catalogs,
     Visible,
 }
 
 #[derive(Default)]
 pub struct Barriers {
     /// Of each depth, the one that has yet to begin. Only that may be joined.
-    next: [RefCell<Option<Rc<Barrier>>>; 2],
+    next: [RefCell<Option<Rc<Barrier>>>; 3],
 }
 
 pub struct Barrier {
@@ -36,11 +38,6 @@ impl Barrier {
         }
         *self.outcome.get().expect("it has ended")
     }
-}
-
-/// Like [`Replicator::synchronize`](interlock_replicator::Replicator::synchronize).
-pub async fn pass(home: &Rc<EventLoop>, attachment: &Arc<Attachment>) -> Result<(), Unavailable> {
-    join(home, attachment, Depth::Visible).end().await
 }
 
 /// A barrier that begins after the tasks that are ready now.
@@ -60,6 +57,7 @@ fn schedule(home: &Rc<EventLoop>, attachment: &Arc<Attachment>, depth: Depth) ->
         let replicator = &own.attachment.replicator;
         let _ = own.outcome.set(match depth {
             Depth::Certified => replicator.synchronize_log().await,
+            Depth::Catalogs => replicator.synchronize_catalogs().await,
             Depth::Visible => replicator.synchronize().await,
         });
         own.ended.notify_waiters();

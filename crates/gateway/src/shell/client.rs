@@ -17,6 +17,7 @@ use tokio::time::{Sleep, sleep, timeout};
 
 use super::backlog::Backlogged;
 use super::balance::Placement;
+use super::barriers::{self, Depth};
 use super::budget::Share;
 use super::directory::{Listed, LocksOutlastLease};
 use super::event_loop::{EventLoop, Seat};
@@ -86,7 +87,7 @@ pub async fn serve(home: &Rc<EventLoop>, arrival: login::Arrival) {
     (client.doubt, client.listed) = (doubt.as_deref(), Some(listed));
     let watch = async {
         if let Some(doubt) = &doubt {
-            Box::pin(doubt.watch(&attachment.roles, &seat)).await;
+            Box::pin(doubt.watch(&attachment, &seat)).await;
         }
         std::future::pending().await
     };
@@ -228,8 +229,11 @@ impl<'a> Client<'a> {
                 Need::Barrier if self.run_ahead().await => {}
                 Need::Barrier => {
                     let (received, began) = (self.conversation.received(), now());
-                    let barrier = pin!(super::barriers::pass(&seat.home, self.attachment));
-                    match self.during(Need::Barrier, barrier).await {
+                    let is_for_rights = self.conversation.needs_only_rights();
+                    let depth = if is_for_rights { Depth::Catalogs } else { Depth::Visible };
+                    let barrier = barriers::join(&seat.home, self.attachment, depth);
+                    match self.during(Need::Barrier, pin!(barrier.end())).await {
+                        Some(Ok(())) if is_for_rights => self.conversation.knows_rights(received),
                         Some(Ok(())) => self.conversation.synchronized(received),
                         Some(Err(Unavailable(standing))) => {
                             self.conversation.miss_barrier(standing)
@@ -316,8 +320,8 @@ impl<'a> Client<'a> {
 
     /// Refuses the write set unless the login turns out to stand.
     async fn check_login(&mut self, doubt: &Doubt) {
-        let Attachment { roles, replicator, .. } = &**self.attachment;
-        let check = Box::pin(doubt.check(roles, self.seat));
+        let replicator = &self.attachment.replicator;
+        let check = Box::pin(doubt.check(self.attachment, self.seat));
         if self.during(Need::Verdict, check).await.is_some_and(|stands| stands != Some(true)) {
             let standing = match replicator.standing() {
                 Standing::Online => Standing::Lagging,

@@ -25,8 +25,6 @@ const OPTIONS: &str = "-c interlock.applier=on -c search_path=pg_catalog,pg_temp
     -c statement_timeout=0 -c lock_timeout=0 -c idle_session_timeout=0 \
     -c default_transaction_isolation=repeatable\\ read";
 
-/// Settings that are long or compressed are not read, since every login would wait for that. They
-/// count as changing the role.
 const LOOKUP: &str = "
     SELECT rolname::text, oid, rolcanlogin,
            CASE WHEN rolvaliduntil IS NULL OR rolvaliduntil >= now() THEN rolpassword END,
@@ -34,11 +32,7 @@ const LOOKUP: &str = "
            has_database_privilege(oid, current_database(), 'CONNECT'),
            (SELECT coalesce(string_agg(setrole || ':' || setting.xmin, ' ' ORDER BY setdatabase, setrole), '')
               FROM pg_db_role_setting setting WHERE setrole IN (0, pg_authid.oid)) || rolsuper,
-           rolsuper, rolreplication,
-           EXISTS (SELECT FROM pg_db_role_setting WHERE setrole IN (0, pg_authid.oid)
-                      AND CASE WHEN pg_column_size(setconfig) > 2000 THEN true
-                               WHEN pg_column_compression(setconfig) IS NOT NULL THEN true
-                               ELSE setconfig::text ~* 'role|authorization' END) AS may_change_role
+           rolsuper, rolreplication
       FROM pg_authid WHERE rolname = ANY ($1::text[]::name[])";
 
 /// Known to no outsider, and the same on every member and after a restart, as real salts are.
@@ -57,8 +51,6 @@ pub struct Role {
     /// Changes with what a backend reads only when it starts, such as `ALTER ROLE ... SET`. It is a
     /// version and not the text, which may be of any length.
     pub defaults_version: String,
-    /// Whether those settings may have a session start as another role.
-    pub may_change_role: bool,
 }
 
 /// What a name comes to. A name without a usable password has a decoy and no role.
@@ -303,7 +295,6 @@ impl Catalog {
                 connections_max: row.try_get::<_, i32>(4)?.try_into().ok(),
                 can_connect: row.try_get::<_, Option<bool>>(5)?.unwrap_or(false),
                 defaults_version: row.try_get(6)?,
-                may_change_role: row.try_get("may_change_role")?,
                 is_superuser: row.try_get("rolsuper")?,
             };
             if let Some(verifier) = verifier.filter(|_| name != SYSTEM_ROLE) {

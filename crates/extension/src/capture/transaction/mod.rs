@@ -11,6 +11,7 @@ pub mod order;
 pub mod overtaken;
 pub mod read_committed;
 pub mod replay_lock;
+pub mod rights;
 pub mod seal;
 pub mod snapshot;
 mod spool;

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use interlock_changes::keys;
 use interlock_writeset::{Claim, HeldLocks, JobSpec, Position, WriteSet, codec};
 
-use super::{KEPT_BYTES_MAX, Transaction, abandoned, with};
+use super::{KEPT_BYTES_MAX, Transaction, abandoned, rights, with};
 use crate::capture::{reads, serializable};
 use crate::data::position;
 use crate::pg::isolation;
@@ -52,6 +52,9 @@ pub fn seal(
     if job.is_some() && with(|it| it.order.changes > 0) {
         let claim = Claim::shared(keys::PUBLICATIONS);
         super::claim_from(Position::FUTURE_RESERVED, claim, "pg_publication");
+    }
+    if let Some((since, claims)) = rights::claims(snapshot) {
+        claims.into_iter().for_each(|it| super::claim_from(since, it, rights::BLAMED_TABLE));
     }
     let sealed = with(|it| {
         // One that has changed nothing takes effect at its snapshot, whatever has committed since.

@@ -61,6 +61,35 @@ pub fn owns_database() -> bool {
     }
 }
 
+/// The roles that this one is a direct member of.
+pub fn roles_granted_to(member: Oid) -> Vec<Oid> {
+    let cache = pg_sys::SysCacheIdentifier::AUTHMEMMEMROLE as _;
+    let column = crate::pg::sys::Anum_pg_auth_members_roleid;
+    // SAFETY: the cache's first key is the member. The list is pinned while its rows are read.
+    unsafe {
+        let list = pg_sys::SearchSysCacheList(cache, 1, member.into(), 0.into(), 0.into());
+        let role_in = |&row: &*mut pg_sys::CatCTup| {
+            let role = pg_sys::SysCacheGetAttr(cache, &raw mut (*row).tuple, column, &mut false);
+            Oid::from(role.value() as u32)
+        };
+        let roles =
+            (*list).members.as_slice((*list).n_members as usize).iter().map(role_in).collect();
+        pg_sys::ReleaseCatCacheList(list);
+        roles
+    }
+}
+
+/// Whether a session of `user` may run `SET ROLE` to this role.
+pub fn may_become(user: Oid, role: Oid) -> bool {
+    // SAFETY: any OIDs may be asked about.
+    unsafe {
+        cfg_select! {
+            pg_before = "16" => pg_sys::is_member_of_role(user, role),
+            _ => pg_sys::member_can_set_role(user, role),
+        }
+    }
+}
+
 /// Whether every role may call a function.
 pub fn is_public_function(function: Oid) -> bool {
     let (public, right) = (Oid::INVALID, pg_sys::ACL_EXECUTE as AclMode);

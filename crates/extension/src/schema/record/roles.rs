@@ -1,10 +1,14 @@
 //! Roles: no clear password reaches the log, and the members keep theirs.
 
+use interlock_changes::keys;
 use interlock_changes::schema::Statement;
 use interlock_link::SYSTEM_ROLE;
+use interlock_writeset::{Claim, Position};
 use pgrx::pg_sys::{self, SysCacheIdentifier};
 
 use super::effects::Effects;
+use crate::capture::transaction::rights::PUBLIC;
+use crate::capture::transaction::{self, rights};
 use crate::pg::catalog;
 use crate::pg::error::refuse;
 use crate::pg::tree::{Tree, all, word};
@@ -92,6 +96,54 @@ pub fn claim(tree: Tree, effects: &Effects) {
     };
     if concerns_roles {
         claims::claim_roles();
+    }
+    for role in losers_of_rights(tree) {
+        let claim = Claim::exclusive(keys::rights(&role));
+        transaction::claim_from(Position::FUTURE, claim, rights::BLAMED_TABLE);
+    }
+}
+
+/// The roles whose rights, and so their members', a statement may have narrowed. What concerns a table's owner
+/// or policies is left out, since it locks that table against all its users.
+fn losers_of_rights(tree: Tree) -> Vec<String> {
+    use pg_sys::NodeTag::*;
+    let everybody = || vec![PUBLIC.to_owned()];
+    let unless_cascading = |behavior, grantees| match behavior {
+        pg_sys::DropBehavior::DROP_CASCADE => everybody(),
+        _ => all::<pg_sys::RoleSpec>(grantees).map(name_for_rights).collect(),
+    };
+    if let Some(grant) = tree.get::<pg_sys::GrantStmt>() {
+        return if grant.is_grant {
+            vec![]
+        } else {
+            unless_cascading(grant.behavior, grant.grantees)
+        };
+    }
+    // A new membership can bring a restrictive policy, or take the place of one that inherits.
+    if let Some(grant) = tree.get::<pg_sys::GrantRoleStmt>() {
+        return unless_cascading(grant.behavior, grant.grantee_roles);
+    }
+    if let Some(alter) = tree.get::<pg_sys::AlterRoleStmt>() {
+        // SAFETY: the statement names a role.
+        return vec![name_for_rights(unsafe { &*alter.role })];
+    }
+    let renames = |it: &pg_sys::RenameStmt| it.renameType == pg_sys::ObjectType::OBJECT_ROLE;
+    match tree.tag() {
+        T_AlterOwnerStmt | T_DropOwnedStmt | T_DropRoleStmt | T_ReassignOwnedStmt => everybody(),
+        _ if tree.get().is_some_and(renames) => everybody(),
+        _ => vec![],
+    }
+}
+
+fn name_for_rights(role: &pg_sys::RoleSpec) -> String {
+    if role.roletype == pg_sys::RoleSpecType::ROLESPEC_PUBLIC {
+        return PUBLIC.to_owned();
+    }
+    // SAFETY: the statement has just found this role.
+    match word(unsafe { pg_sys::get_rolespec_name(role) }) {
+        // No catalog lists its member.
+        "pg_database_owner" => PUBLIC.to_owned(),
+        name => name.to_owned(),
     }
 }
 

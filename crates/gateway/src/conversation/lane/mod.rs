@@ -187,6 +187,11 @@ impl Conversation {
             && !self.is_due_to_move()
     }
 
+    /// Whether the transaction is in a lane, and has not turned out to need a backend.
+    pub(super) fn stays_in_lane(&self) -> bool {
+        self.lane.as_ref().is_some_and(|it| !matches!(it.state, State::FallingBack(_)))
+    }
+
     pub fn has_run_in_lane(&self) -> bool {
         self.lane.as_ref().is_some_and(|it| it.snapshot.is_some())
     }

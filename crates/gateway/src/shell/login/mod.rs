@@ -7,12 +7,12 @@ mod challenges;
 mod database;
 mod doubt;
 mod encryption;
+mod entitlement;
 mod password;
 mod refusal_log;
 mod session;
 mod wrong_passwords;
 
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,9 +33,10 @@ use self::asyncpg::{is_asyncpg, make_way, may_ask_for_way};
 pub use self::challenges::Challenges;
 pub use self::doubt::Doubt;
 pub use self::encryption::Stream;
+use self::entitlement::{Login, entitle};
 use self::password::authenticate;
+use self::session::Opened;
 pub use self::session::Openings;
-use self::session::{Opened, open_session};
 pub use self::wrong_passwords::WrongPasswords;
 use super::balance::Placement;
 use super::census::RoleSlot;
@@ -102,6 +103,11 @@ fn refuse(sqlstate: &str, message: impl Into<String>) -> Failure {
 fn not_now(state: impl std::fmt::Display) -> Failure {
     let error = Diagnostic::new("57P03", format!("this member is {state}"));
     Failure::Refused(error.hint("Connect to another member."))
+}
+
+/// Whether another member, or this one later, might not give this error.
+fn is_members_own(error: &Diagnostic) -> bool {
+    ["08006", "53", "57", "58", "XX"].iter().any(|it| error.sqlstate.starts_with(it))
 }
 
 /// Refuses a login for a reason that is this member's own. If another is online, the code must be
@@ -220,43 +226,35 @@ async fn admit<'a>(
         account = look_up(&attachment, &user, may_be_local).await;
     }
     let account = account.ok_or_else(|| not_now("starting up"))?;
-    let role = match source {
-        Source::Member => password::waive(&user, &account, out)?,
+    let is_encrypted = stream.is_encrypted();
+    let login =
+        Login { user, database, source, is_encrypted, replicates, startup: startup.clone() };
+    let user = &*login.user;
+    let authenticate = async || match source {
+        Source::Member => password::waive(user, &account, out),
         Source::Network(address) => {
-            let (roles, names) = (&attachment.roles, (&*user, &*database));
-            address::check(shared, roles, stream.is_encrypted(), address, names).await?;
-            authenticate(shared, stream, (channel, address), &user, &account, out).await?
+            authenticate(shared, stream, (channel, address), user, &account, out).await
         }
     };
-    if !role.can_log_in {
-        return Err(refuse("28000", format!("role \"{user}\" is not permitted to log in")));
-    }
-    let other_database = database::choose(shared, &attachment, &database, role, replicates).await?;
-    let permit = replicates.then(|| permit_replication(&seat.home, role, startup)).transpose()?;
-    let reserved = if role.is_superuser { RESERVED_CLIENTS } else { 0 };
-    let place = Counted::under(shared.config.limits.clients_max + reserved, &shared.clients);
-    let place = place.ok_or_else(|| {
-        pass_on(&seat.home, Diagnostic::new("53300", "sorry, too many clients already"))
-    })?;
-    let role_place = RoleSlot::take(shared, &attachment, (role.oid, &user), role.connections_max);
-    let role_place = role_place
-        .await
-        .ok_or_else(|| refuse("53300", format!("too many connections for role \"{user}\"")))?;
-
-    seat.mailbox.presence.log_in(role.oid, terminations);
-    // The right to become another role may be revoked at any moment.
-    let changes_role = role.may_change_role
-        || ["role", "authorization"].iter().any(|word| mentions(startup, word));
-
-    let doubt = (!account.is_current).then(|| Box::new(Doubt::new(&user, role.oid, &account)));
-
-    let mut hasher = DefaultHasher::new();
-    (attachment.number, role.oid, &user, &role.defaults_version, other_database).hash(&mut hasher);
-    let role = PoolRole {
-        other_database,
-        ..PoolRole::new(user, role.oid, hasher.finish(), role.is_superuser)
+    let take_places = async |role: &Role| {
+        let permit = replicates.then(|| permit_replication(&seat.home, startup)).transpose()?;
+        let reserved = if role.is_superuser { RESERVED_CLIENTS } else { 0 };
+        let place = Counted::under(shared.config.limits.clients_max + reserved, &shared.clients);
+        let place = place.ok_or_else(|| {
+            pass_on(&seat.home, Diagnostic::new("53300", "sorry, too many clients already"))
+        })?;
+        let role_place =
+            RoleSlot::take(shared, &attachment, (role.oid, user), role.connections_max);
+        let role_place = role_place
+            .await
+            .ok_or_else(|| refuse("53300", format!("too many connections for role \"{user}\"")))?;
+        seat.mailbox.presence.log_in(role.oid, terminations);
+        Ok(((place, role_place), permit))
     };
-    let mut opened = open_session(seat, &role, startup, !changes_role).await?;
+    let (role, mut opened, (places, permit)) =
+        entitle(seat, &attachment, &login, authenticate, take_places).await?;
+    let doubt =
+        (!account.is_current).then(|| Box::new(Doubt::new(login, &account, &role, &opened)));
     let local = !replicates && opened.session.consistency == Some(Consistency::Local);
     let standing =
         check_standing(shared, &attachment, local).inspect_err(|_| make_way(shared, startup))?;
@@ -269,7 +267,7 @@ async fn admit<'a>(
         // This is how libpq tells where to go with `target_session_attrs=read-write`.
         opened.parameters.set(b"default_transaction_read_only", b"on");
     }
-    Ok((attachment, role, opened, placement, (place, role_place), doubt, permit))
+    Ok((attachment, role, opened, placement, places, doubt, permit))
 }
 
 fn wants_replication(startup: &Startup) -> Result<bool, Failure> {
@@ -285,12 +283,8 @@ fn wants_replication(startup: &Startup) -> Result<bool, Failure> {
 
 fn permit_replication<'a>(
     home: &'a EventLoop,
-    role: &Role,
     startup: &Startup,
 ) -> Result<Box<Permit<'a>>, Failure> {
-    if !role.is_superuser && !role.can_replicate {
-        return Err(refuse("42501", "must be superuser or replication role to start walsender"));
-    }
     let place = Counted::under(replication::CONNECTIONS_MAX, &home.shared.replication_connections);
     let full = || pass_on(home, Diagnostic::new("53300", "too many replication connections"));
     Ok(Box::new(Permit { startup: startup.clone(), _place: place.ok_or_else(full)? }))

@@ -8,14 +8,15 @@ use interlock_link::{Adoption, Session};
 use interlock_wire::Diagnostic;
 use interlock_wire::frontend::put_function_call;
 use interlock_wire::startup::Startup;
+use interlock_writeset::Position;
 
-use super::{Failure, pass_on};
+use super::{Failure, is_members_own, pass_on};
 use crate::conversation::{OPEN_SESSION_OID, Parameters};
 use crate::errors;
 use crate::pool::{Purpose, RoleKey};
 use crate::shell::event_loop::{EventLoop, Seat};
 use crate::shell::lease::{Lease, PoolRole, Refusal};
-use crate::shell::now;
+use crate::shell::{Attachment, now};
 
 /// What a startup packet came to is remembered this long, for this many distinct packets in each
 /// loop, so that a stampede of like clients does not queue for backends just to log in.
@@ -28,25 +29,27 @@ pub struct Opened {
     pub parameters: Parameters,
 }
 
+/// All that an opening depends on: the role, the packet, and the version of the catalogs, with every right in them.
+type Key = (RoleKey, Vec<u8>, Position);
+
 #[derive(Default)]
-pub struct Openings(HashMap<(RoleKey, Vec<u8>), (Duration, Opened)>);
+pub struct Openings(HashMap<Key, (Duration, Opened)>);
 
 /// Has a backend turn the startup packet's settings into a session.
 pub(super) async fn open_session(
     seat: &Seat,
+    attachment: &Attachment,
     role: &PoolRole,
     startup: &Startup,
-    may_remember: bool,
 ) -> Result<Opened, Failure> {
-    let key = (role.key, startup.encoded_pairs().to_vec());
-    if let Some(opened) = recall(&seat.home, &key) {
+    let version = attachment.replicator.catalog_version();
+    let key = version.map(|it| (role.key, startup.encoded_pairs().to_vec(), it));
+    if let Some(opened) = recall(&seat.home, key.as_ref()) {
         return Ok(opened);
     }
     // A bad setting would be refused by every member alike.
     let failed = |error: Diagnostic| {
-        let is_local =
-            ["08006", "53", "57", "58", "XX"].iter().any(|it| error.sqlstate.starts_with(it));
-        if is_local { pass_on(&seat.home, error) } else { Failure::Refused(error) }
+        if is_members_own(&error) { pass_on(&seat.home, error) } else { Failure::Refused(error) }
     };
     let (mut lease, mut backend) =
         Lease::take(seat, role, Purpose::Login).await.map_err(|refusal| match refusal {
@@ -54,7 +57,7 @@ pub(super) async fn open_session(
             Refusal::Failed(error) => failed(error),
         })?;
     // Someone who was ahead in the queue may have done it meanwhile.
-    if let Some(opened) = recall(&seat.home, &key) {
+    if let Some(opened) = recall(&seat.home, key.as_ref()) {
         lease.give_back(backend);
         return Ok(opened);
     }
@@ -77,14 +80,14 @@ pub(super) async fn open_session(
 
     let (now, openings) = (now(), &mut seat.home.openings.borrow_mut().0);
     openings.retain(|_, (since, _)| now - *since < OPENING_AGE_MAX);
-    if openings.len() < OPENINGS_MAX && may_remember {
+    if let Some(key) = key.filter(|_| openings.len() < OPENINGS_MAX) {
         openings.insert(key, (now, opened.clone()));
     }
     Ok(opened)
 }
 
-fn recall(home: &EventLoop, key: &(RoleKey, Vec<u8>)) -> Option<Opened> {
+fn recall(home: &EventLoop, key: Option<&Key>) -> Option<Opened> {
     let openings = home.openings.borrow();
-    let (since, opened) = openings.0.get(key)?;
+    let (since, opened) = openings.0.get(key?)?;
     (now() - *since < OPENING_AGE_MAX).then(|| opened.clone())
 }
