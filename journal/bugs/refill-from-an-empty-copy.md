@@ -1,0 +1,19 @@
+# A refill from an empty copy, or with locking on, lost sales
+
+**State:** mended
+
+**Scripts:** `refill-from-an-empty-copy-loses-sales.py`
+
+**Found by** an independent test of schema changes (K343).
+
+**How it showed.** The migration that gets `40001` if its copy has a row committed if it had none. With `interlock.locking` it committed in either case.
+
+**Cause.** [The rule](refill-elsewhere-overwrites-a-sale.md) was checked for each row, and only where the first writer wins.
+
+**Fix.** It is also checked as a statement starts that may insert: `INSERT`, `MERGE`, `COPY` and `CREATE TABLE AS`. With locking on, it goes by the table's first use.
+
+**Test.** `ddl::refills::no_refill_in_any_mode_drops_a_sale_that_its_copy_has_missed` and `with_locking_on_a_refill_commits_only_if_its_copy_is_current`.
+
+**Cost.** With locking on, such a migration now gets `40001`, unless it locks the table before it reads it.
+
+**Limit.** A program that loops over an empty copy runs no insert. It sends what a job does that looks at a table and empties it, and commits as on PostgreSQL.

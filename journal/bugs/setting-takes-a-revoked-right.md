@@ -1,0 +1,22 @@
+# A member that was cut off let a session take a revoked role
+
+**State:** mended
+
+**Scripts:** `cut-off-member-grants-a-revoked-role.py`
+
+**Found by** an independent test of clients and sessions (K280).
+
+**How it showed.** `SET LOCAL ROLE` succeeded after its `REVOKE` was acknowledged, and the write committed once the member was back. A demoted superuser made itself one again.
+
+**Cause.** The gateway lets every `SET` pass on a member that is out of service, and PostgreSQL checks the right only then.
+The same held for a superuser's settings, for `set_config`, for a later statement of a query string, and for `auto` and `local` sessions on a member that was behind.
+
+**Fix.** `session/privileged.rs`. A `SET` that takes a right passes a barrier of its own, in the backend, which alone knows which do. A `local` one and `set_config` do not wait.
+Their transaction [claims its rights](transaction-commits-by-a-revoked-right.md), and a setting that outlasts it travels as unchecked. It is checked behind a barrier before the session writes, or reads other than `local`.
+
+**Test.** `rights::revokes::no_session_keeps_what_it_has_set_by_a_revoked_right_on_a_member_that_is_cut_off`, and the rows for settings in that module's table of rights.
+
+**Cost.** One more round trip to a majority for `SET ROLE`, `SET SESSION AUTHORIZATION` and a superuser's `SET`, which fail on a member that is out of service unless the session is `local`. To give a right up needs none.
+A session with an unchecked setting gets `42501` if that right was revoked before the check, even if that was after the `SET`.
+
+**Option that lost.** To check every such setting again at each later barrier needs no round trip. But PostgreSQL lets a session keep what it has rightly set.
