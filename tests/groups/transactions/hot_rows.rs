@@ -142,6 +142,22 @@ fn assert_riders_get_their_replies(start: fn(&str) -> Group) {
     assert_counted_once(&group, counts);
 }
 
+#[test]
+fn a_rider_whose_rule_returns_rows_must_run_alone() {
+    let group = start(
+        "CREATE VIEW sale AS SELECT id FROM train;
+         CREATE RULE buy AS ON INSERT TO sale DO INSTEAD SELECT sold FROM train",
+    );
+    let conductor = group.session(1);
+    for (rider, is_fit) in [("TABLE sale", true), ("INSERT INTO sale VALUES (1)", false)] {
+        conductor.run("BEGIN");
+        board(&conductor).unwrap();
+        conductor.run(rider);
+        assert_eq!(board(&conductor).is_ok(), is_fit, "{rider}");
+        conductor.run("ROLLBACK");
+    }
+}
+
 /// It would get `08007` if the convoy's verdict were lost.
 #[test]
 fn a_reader_does_not_ride_because_sales_begin_with_its_query() {

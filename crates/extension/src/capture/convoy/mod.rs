@@ -161,6 +161,12 @@ pub fn may_read_clock(function: Oid) -> bool {
 /// # Safety
 /// The executor has just started `query`.
 pub unsafe fn after_executor_start(query: *mut pg_sys::QueryDesc) {
+    // SAFETY: it has its plan.
+    let plan = unsafe { &*(*query).plannedstmt };
+    // A Query rides as an Execute, for which PostgreSQL drops the rows of a rule's `SELECT`.
+    if !plan.canSetTag && plan.commandType == pg_sys::CmdType::CMD_SELECT {
+        mark_unfit();
+    }
     if RIDING.get() == Riding::Following {
         // SAFETY: as the caller promises.
         unsafe { reads::watch(query) };
