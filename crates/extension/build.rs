@@ -60,6 +60,7 @@ const GUARDED: &str = "
     bytea_output
     fmgr_builtins
     fmgr_nbuiltins
+    MyClientConnectionInfo
     PqCommMethods
     XactLastCommitEnd
     BackgroundWorkerList
@@ -68,6 +69,7 @@ const GUARDED: &str = "
     BTPageOpaqueData
     BTScanInsert(Data)?
     ByteaOutputType
+    ClientConnectionInfo
     CopyFromRoutine
     CopyFromStateData
     CopySource
@@ -85,6 +87,7 @@ const GUARDED: &str = "
     bkend
     RegisteredBgWorker
     TimeoutId
+    UserAuth
 
     (C|INTERNAL|SQL)languageId
     .*IndexId

@@ -21,6 +21,7 @@ mod pids;
 mod pipelines;
 mod pools;
 mod portals;
+mod predecessors;
 mod protocol;
 mod protocol_fuzz;
 mod query_strings;

@@ -128,8 +128,15 @@ fn no_mode_commits_by_a_revoked_right(group: &Group, concerns_everybody: bool) {
     }
     let appliers = behind_member_3(group, &revokes.join(";"));
     let uses = Vec::from_iter(clerks.iter().map(|(clerk, uses)| clerk.send(uses)));
-    for local in uses.iter().skip(MODES.len() - 1).step_by(MODES.len()) {
-        wait_until("a local use is answered", || local.is_answered());
+    let observer = group.operator(3);
+    for (local, (_, sql)) in uses.iter().zip(&clerks).skip(MODES.len() - 1).step_by(MODES.len()) {
+        // With locking on, it waits for its row.
+        let waits = format!(
+            "SELECT FROM pg_stat_activity WHERE query = $${sql}$$ AND wait_event_type = 'Extension'"
+        );
+        wait_until("a local use has begun", || {
+            local.is_answered() || !observer.run(&waits).is_empty()
+        });
     }
     drop(appliers);
     for ((clerk, _), pending) in clerks.iter().zip(uses) {

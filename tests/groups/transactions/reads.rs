@@ -268,6 +268,24 @@ fn a_later_statement_reads_a_new_table_that_hides_an_older_one() {
 }
 
 #[test]
+fn no_later_statement_of_any_kind_uses_a_table_or_a_sequence_that_is_hidden() {
+    let schema = format!("CREATE SEQUENCE number; CREATE TABLE ticket (id int); {OLD_FARE}");
+    let change = format!("{NEW_FARE}; CREATE SEQUENCE number START 500");
+    for (later, right) in [
+        ("CREATE TABLE public.copied AS TABLE fare; TABLE copied", "new"),
+        ("DECLARE kinds CURSOR FOR TABLE fare; FETCH kinds", "new"),
+        ("EXPLAIN ANALYZE INSERT INTO fare VALUES ('x'); SELECT count(*) FROM fare", "2"),
+        ("INSERT INTO ticket VALUES (nextval('number')) RETURNING id", "500"),
+        ("SELECT nextval('number')", "500"),
+    ] {
+        match run_behind(&schema, &change, later) {
+            Ok(rows) => assert_eq!(rows.last().unwrap(), right, "{later}"),
+            Err(error) => assert_eq!(error.code, "40001", "{later}"),
+        }
+    }
+}
+
+#[test]
 fn a_later_statement_reads_a_hidden_table_by_its_whole_name_or_through_a_view() {
     let rows = run_behind(OLD_FARE, NEW_FARE, "TABLE public.fare UNION TABLE tariff").unwrap();
     assert_eq!(rows.last().unwrap(), "old");

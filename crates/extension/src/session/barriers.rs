@@ -44,7 +44,17 @@ impl Reads {
             }
             _ => Self::Tables,
         };
-        all(plan.rtable).map(of_entry).max().unwrap_or(Self::Nothing)
+        // The name of a sequence, as in `nextval('n')`, may have gone to another.
+        let names_relation = || !plan.relationOids.is_null() && !running::is_in_trigger();
+        match all(plan.rtable)
+            .filter(|it: &&pg_sys::RangeTblEntry| it.relid != pg_sys::Oid::INVALID)
+            .map(of_entry)
+            .max()
+        {
+            Some(reads) => reads,
+            None if names_relation() => Self::Tables,
+            None => Self::Nothing,
+        }
     }
 }
 

@@ -70,11 +70,13 @@ unsafe extern "C-unwind" fn check_login_role(
     _extra: *mut *mut c_void,
     source: GucSource::Type,
 ) -> bool {
+    if source != GucSource::PGC_S_CLIENT || !is_client() {
+        return true;
+    }
+    crate::pg::compat::note_login_by_password();
     // SAFETY: PostgreSQL passes the value being set. A startup packet's is set after the login.
-    source != GucSource::PGC_S_CLIENT
-        || !is_client()
-        || unsafe { (*role).cast_unsigned() == pg_sys::GetAuthenticatedUserId().to_u32() }
-        || reject(ERRCODE_INVALID_AUTHORIZATION_SPECIFICATION, c"this session's role is gone")
+    let is_same = unsafe { (*role).cast_unsigned() == pg_sys::GetAuthenticatedUserId().to_u32() };
+    is_same || reject(ERRCODE_INVALID_AUTHORIZATION_SPECIFICATION, c"this session's role is gone")
 }
 
 /// Lets only a role that is a superuser now become another user. PostgreSQL 15 asks whether it

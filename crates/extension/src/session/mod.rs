@@ -98,6 +98,7 @@ pub fn define() {
     consistency::define();
     identity::define();
     local_ids::install();
+    pins::watch_seed();
     temporary::allow_any_buffer_count();
     timeout::leave_idle_sessions_to_gateway();
     settings::remember_configuration();
@@ -146,6 +147,7 @@ fn adopt(argument: &[u8]) -> Option<Duty<'_>> {
         state.settings.install();
         consistency::after_install();
     }
+    placeholders::add_missing(&state.settings.placeholders);
     let has_role_by_name = state.settings.has_role_by_name();
     settle(if has_role_by_name { state.settings.read_again() } else { state.settings });
     BACKEND.with(|backend| backend.known = (bytes.to_vec(), pins::summary()));
@@ -197,7 +199,11 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
             locks::before_statement(false);
         }
         _ => {
+            let is_later = !barriers::has_just_passed();
             consistency::before_statement(|| barriers::Reads::Tables);
+            if is_later && barriers::has_just_passed() {
+                crate::schema::claims::hidden_tables::after_late_barrier_of(utility);
+            }
             // These are one statement with the query that they start.
             if !matches!(
                 utility.tag(),
@@ -216,9 +222,6 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                 // The name of a custom setting outlasts even a local value.
                 if !set.is_local || !set.name.is_null() && text(set.name).contains('.') {
                     SETTINGS_TOUCHED.set(true);
-                }
-                if !set.name.is_null() && text(set.name).eq_ignore_ascii_case("seed") {
-                    pins::seeded();
                 }
                 let imports = !set.name.is_null() && text(set.name) == "TRANSACTION SNAPSHOT";
                 if imports {
@@ -376,9 +379,6 @@ pub fn before_commit() {
     notify::add_to_write_set();
     privileged::before_commit();
     if SETTINGS_TOUCHED.get() {
-        if settings::is_seed_set() {
-            pins::seeded();
-        }
         let mut settings = Settings::read();
         settings.unchecked = privileged::unchecked_among(&settings);
         settings.placeholders = placeholders::names();

@@ -91,6 +91,23 @@ pub fn declared(name: &CStr) {
     });
 }
 
+/// Hears of every way to set `seed`, also of one that a rollback or a function's end takes back.
+pub fn watch_seed() {
+    static THEIRS: Local<pg_sys::GucRealAssignHook> = Local::new(None);
+    unsafe extern "C-unwind" fn assign(value: f64, extra: *mut std::ffi::c_void) {
+        // SAFETY: its check hook leaves a flag that says whether this seeds. This frame owns nothing.
+        unsafe {
+            if extra.cast::<std::ffi::c_int>().as_ref().is_some_and(|&it| it != 0) {
+                seeded();
+            }
+            THEIRS.get().into_iter().for_each(|theirs| theirs(value, extra));
+        }
+    }
+    let record = crate::pg::settings::builtin(c"seed").cast::<pg_sys::config_real>();
+    // SAFETY: it is a real number, and the postmaster is still starting.
+    THEIRS.set(unsafe { (*record).assign_hook.replace(assign) });
+}
+
 pub fn seeded() {
     PINS.with(|pins| pins.seeded = true);
 }

@@ -59,11 +59,14 @@ pub fn before_use() {
         // SAFETY: they are unset, and no record is borrowed.
         unsafe { compat::remove_placeholders(&foreign) };
     }
-    known
-        .iter()
-        .filter(|name| compat::find_guc(name).is_none())
-        .for_each(|name| compat::add_placeholder(name));
+    add_missing(&known);
     COUNTS.set(Some((compat::guc_count(), placeholders().count())));
+}
+
+/// Unlike a removal, this cannot wait for a statement. PostgreSQL looks up the name of a `SHOW` before any hook.
+pub fn add_missing(names: &BTreeSet<CString>) {
+    let missing = names.iter().filter(|name| compat::find_guc(name).is_none());
+    missing.for_each(|name| compat::add_placeholder(name));
 }
 
 fn placeholders() -> impl Iterator<Item = &'static config_generic> {

@@ -239,13 +239,6 @@ pub fn is_fixed_at_backend_start(name: &CStr) -> bool {
         .is_some_and(|found| matches!(unsafe { (*found).context }, PGC_BACKEND | PGC_SU_BACKEND))
 }
 
-/// Whether `SET seed` or `set_config('seed', ...)` has taken effect.
-pub fn is_seed_set() -> bool {
-    // SAFETY: records live as long as the process.
-    compat::find_guc(c"seed")
-        .is_some_and(|seed| unsafe { (*seed).source } == GucSource::PGC_S_SESSION)
-}
-
 fn variables() -> impl Iterator<Item = &'static config_generic> {
     // SAFETY: the records live as long as the process, and no caller changes a setting while it
     // iterates.

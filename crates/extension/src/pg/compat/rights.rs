@@ -90,6 +90,22 @@ pub fn may_become(user: Oid, role: Oid) -> bool {
     }
 }
 
+/// Has `SYSTEM_USER` say that this backend's role has logged in by SCRAM. There is none before 16.
+pub fn note_login_by_password() {
+    // SAFETY: the backend has logged in, so it has a port, whose name of the role lives as long as the process.
+    #[cfg(not(pg_before = "16"))]
+    unsafe {
+        use crate::pg::sys;
+        if pg_sys::GetSystemUser().is_null() {
+            let name = (*pg_sys::MyProcPort).user_name;
+            // Parallel workers go by this.
+            sys::MyClientConnectionInfo.authn_id = name;
+            sys::MyClientConnectionInfo.auth_method = sys::UserAuth::uaSCRAM;
+            pg_sys::InitializeSystemUser(name, c"scram-sha-256".as_ptr());
+        }
+    }
+}
+
 /// Whether every role may call a function.
 pub fn is_public_function(function: Oid) -> bool {
     let (public, right) = (Oid::INVALID, pg_sys::ACL_EXECUTE as AclMode);

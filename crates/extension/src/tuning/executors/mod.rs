@@ -20,12 +20,13 @@ use pgrx::pg_sys::{self, CmdType, MemoryContext, Oid, QueryDesc, SysCacheIdentif
 
 use self::nodes::Holdings;
 use crate::pg::backend::{Local, pointers};
-use crate::pg::compat;
 use crate::pg::sys::unguarded::{
     AfterTriggerBeginQuery, GetCurrentCommandId, GetUserId, MemoryContextAlloc,
     MemoryContextDelete, MemoryContextMemAllocated, MemoryContextRegisterResetCallback,
     MemoryContextSetParent, RegisterSnapshot, UnregisterSnapshot,
 };
+use crate::pg::tree::word;
+use crate::pg::{catalog, compat};
 
 /// Executors that one backend keeps, and the most that each may have grown to. Others are built
 /// for each run, as usual.
@@ -89,10 +90,16 @@ pub fn watch_catalog() {
 
 /// A function is being compiled into an expression, or its body is being inlined in one.
 pub fn before_function(function: Oid) {
-    let function = function.to_u32();
+    // Those that tell of the system, such as `pg_input_is_valid`, may take a parameter for a constant.
+    let tells_of_system = |it: pg_sys::FormData_pg_proc| {
+        it.provolatile as u8 == pg_sys::PROVOLATILE_STABLE
+            && word(it.proname.data.as_ptr()).starts_with("pg_")
+    };
+    let number = function.to_u32();
     // The last carries the checks of a `ctid`, which remember that a parameter has passed.
-    if function >= pg_sys::FirstNormalObjectId
-        || [pg_sys::F_SET_CONFIG, pg_sys::F_SETSEED, pg_sys::F_PG_TRIGGER_DEPTH].contains(&function)
+    if number >= pg_sys::FirstNormalObjectId
+        || [pg_sys::F_SET_CONFIG, pg_sys::F_SETSEED, pg_sys::F_PG_TRIGGER_DEPTH].contains(&number)
+        || catalog::function(function).is_some_and(tells_of_system)
     {
         UNFIT_CALLS.with(|calls| *calls += 1);
     }
