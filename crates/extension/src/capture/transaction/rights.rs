@@ -8,6 +8,7 @@ use std::ffi::c_int;
 use std::rc::Rc;
 
 use interlock_changes::keys;
+use interlock_link::{Ask, SessionAsk};
 use interlock_writeset::{Claim, Position};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, Oid, SysCacheIdentifier};
@@ -19,7 +20,7 @@ use crate::pg::catalog::{Class, Memo};
 use crate::pg::error::fail;
 use crate::pg::lifetime::PerTransaction;
 use crate::pg::tree::word;
-use crate::pg::{compat, isolation};
+use crate::pg::{compat, isolation, link};
 
 /// What a lost claim is blamed on.
 pub const BLAMED_TABLE: &str = "pg_authid";
@@ -111,6 +112,8 @@ fn claims_of(role: Oid) -> Rc<[Claim]> {
 /// Raises `40001` if those claims would lose. The transaction is about to do something that no verdict undoes.
 pub fn check_now() {
     let Some(since) = SINCE.get() else { return };
+    // A login in doubt is told so at once, although no verdict may come on its member.
+    link::ask(&Ask::Sessions(SessionAsk::MayCommit(std::process::id().cast_signed())));
     if super::has_rival_after(since, claims_for(ROLES.with(|all| all.clone()), snapshot::used())) {
         let code = pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
         fail(code, "could not serialize access due to a concurrent change of rights");
