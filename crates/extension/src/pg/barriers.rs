@@ -13,11 +13,6 @@ pub const SYNCHRONIZED: c_int = 2;
 /// The setting's present value.
 pub static mut LEVEL: c_int = SYNCHRONIZED;
 
-pub fn is_synchronized() -> bool {
-    // SAFETY: a plain global.
-    unsafe { LEVEL == SYNCHRONIZED }
-}
-
 /// Whether the client reads without regard to the group.
 pub fn is_local() -> bool {
     // SAFETY: a plain global.
