@@ -92,12 +92,13 @@ pub fn may_become(user: Oid, role: Oid) -> bool {
 
 /// Has `SYSTEM_USER` say that this backend's role has logged in by SCRAM. There is none before 16.
 pub fn note_login_by_password() {
-    // SAFETY: the backend has logged in, so it has a port, whose name of the role lives as long as the process.
+    // SAFETY: the backend has logged in, and its first transaction is running. The copy is never freed.
     #[cfg(not(pg_before = "16"))]
     unsafe {
         use crate::pg::sys;
         if pg_sys::GetSystemUser().is_null() {
-            let name = (*pg_sys::MyProcPort).user_name;
+            let name = pg_sys::GetUserNameFromId(pg_sys::GetAuthenticatedUserId(), false);
+            let name = pg_sys::MemoryContextStrdup(pg_sys::TopMemoryContext, name);
             // Parallel workers go by this.
             sys::MyClientConnectionInfo.authn_id = name;
             sys::MyClientConnectionInfo.auth_method = sys::UserAuth::uaSCRAM;
