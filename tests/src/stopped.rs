@@ -19,7 +19,7 @@ impl Stopped {
     }
 
     /// Those of these backends that still run, each at a moment when it sleeps.
-    fn in_their_sleep(pids: &[String]) -> Self {
+    pub fn in_their_sleep(pids: &[String]) -> Self {
         let running = |pid: &String| Process::with_id(pid.parse().expect("a process id"));
         Self(pids.iter().filter_map(running).filter(|&it| stop_in_its_sleep(it)).collect())
     }

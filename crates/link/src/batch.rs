@@ -47,6 +47,8 @@ pub struct Fragment<'a> {
     #[serde(borrow)]
     pub changes: Changes<'a>,
     pub attempt: Attempt,
+    /// Whether a schema change may be replayed although it ran on an earlier release of PostgreSQL.
+    pub allows_earlier_release: bool,
 }
 
 /// Whether changes may still fail.

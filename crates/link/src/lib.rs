@@ -27,6 +27,7 @@ mod locales;
 mod lock;
 mod lock_mode;
 mod locking;
+mod release;
 mod report;
 pub mod resumed;
 mod thresholds;
@@ -53,6 +54,7 @@ pub use lock_mode::{
     LockMode, RowPurpose, RowStrength, SchemaUse, Sharing, TableMode, TablePurpose,
 };
 pub use locking::{SECOND_WRITER_HINT, explain_locking, locking_sql};
+pub use release::{EARLIER_RELEASE_SQLSTATE, Release};
 pub use report::{
     Abandoned, Adoption, Begun, Consistency, HAND_OFF_SQLSTATE, HandOff, KeptInBackend, Queued,
     REPORT_MESSAGE_TYPE, Reading, Report, Resume, Rider, RiderLocks, Session, SlotRead,

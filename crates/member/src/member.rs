@@ -16,6 +16,7 @@ use crate::archive::ArchiveStatus;
 use crate::check::Marks;
 use crate::error::{Error, Result};
 use crate::group::peer_rpc::{self, Request};
+use crate::lifecycle::minor_update::Releases;
 use crate::postgres::Postgres;
 use crate::storage::data_dir::DataDir;
 use crate::transfer::Donations;
@@ -41,6 +42,7 @@ pub struct Member {
     pub archive: Mutex<ArchiveStatus>,
     pub crashes: Arc<Mutex<Crashes>>,
     pub expiries: Mutex<Expiries>,
+    pub releases: Mutex<Releases>,
     parts: Mutex<Parts>,
 }
 
@@ -96,6 +98,7 @@ impl Member {
             archive: Mutex::default(),
             crashes,
             expiries,
+            releases: Mutex::default(),
             parts,
         }
     }
@@ -270,7 +273,7 @@ impl Member {
         let group = parts.peer.as_ref().map(|peer| peer.status().borrow().clone());
         let group = group.unwrap_or_default();
         let replication = parts.replicator.as_ref().map(Replicator::stats);
-        let expiries = *self.expiries.lock();
+        let (expiries, releases) = (*self.expiries.lock(), *self.releases.lock());
         let cuts = (replication.iter().flat_map(|it| &it.cut_off_from))
             .map(|id| format!("its link to member {id} is down, though others reach that member"));
         let archive = self.config.archive.as_ref().map(|_| self.archive.lock().clone());
@@ -279,6 +282,7 @@ impl Member {
             .into_iter()
             .chain(cuts)
             .chain(group.contradiction())
+            .chain(parts.postgres_pid.and_then(|_| releases.warning()))
             .chain(group.shortage())
             .chain(parts.capacity.warning())
             .chain(archive.as_ref().and_then(ArchiveStatus::warning))
@@ -296,6 +300,7 @@ impl Member {
             format_newest: interlock_replicator::FORMAT_NEWEST,
             pid: std::process::id(),
             postgres_pid: parts.postgres_pid,
+            is_restart_due: parts.postgres_pid.is_some() && releases.is_restart_due(),
             state,
             reason: reason.map(str::to_owned).or_else(|| parts.reason(&group)),
             stall: parts.stall.clone(),

@@ -55,6 +55,9 @@ pub type SessionsHook =
 
 pub type AskHook = Box<dyn Fn() -> Pin<Box<dyn Future<Output = Answer> + Send>> + Send + Sync>;
 
+pub type PositionHook =
+    Box<dyn Fn(Position) -> Pin<Box<dyn Future<Output = bool> + Send>> + Send + Sync>;
+
 /// How the replicator reaches the rest of the member.
 pub struct Hooks {
     /// An applier waits for the transaction that the backend with this process id was running at
@@ -70,6 +73,8 @@ pub struct Hooks {
     pub extensions: AskHook,
     /// Answers [`Ask::Sessions`](interlock_link::Ask::Sessions).
     pub sessions: SessionsHook,
+    /// Whether another member's database has the commit at this position, or is about to. It waits until it can tell.
+    pub is_kept_elsewhere: PositionHook,
     /// Gets the waits that are to be logged.
     pub long_waits: tokio::sync::mpsc::Sender<crate::LongWait>,
     /// The same for each replicator of a member.

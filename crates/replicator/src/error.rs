@@ -45,6 +45,9 @@ pub enum Failure {
     HeldUp,
     #[error("the group uses format {0}, which this build does not know; use a newer build")]
     Format(u32),
+    /// Another member's state has what that change did there.
+    #[error("{0}, on which it may have another effect")]
+    EarlierRelease(String),
     #[error("the replicator was stopped")]
     Stopped,
 }

@@ -8,7 +8,10 @@ use std::str::FromStr;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use fallible_iterator::FallibleIterator;
-use interlock_link::{MISSING_FILE_SQLSTATE, RAISE_ROUTINES, REPORT_MESSAGE_TYPE, SYSTEM_ROLE};
+use interlock_link::{
+    EARLIER_RELEASE_SQLSTATE, MISSING_FILE_SQLSTATE, RAISE_ROUTINES, REPORT_MESSAGE_TYPE,
+    SYSTEM_ROLE,
+};
 use interlock_writeset::Position;
 use postgres_protocol::IsNull;
 use postgres_protocol::message::backend::{ErrorResponseBody, Header, Message};
@@ -106,6 +109,11 @@ impl SqlError {
             }
             what => self.is_missing_file().then_some(Failure::Missing(what)),
         }
+    }
+
+    /// A user's function may only pretend so.
+    pub fn is_of_earlier_release(&self) -> bool {
+        self.code == EARLIER_RELEASE_SQLSTATE && !RAISE_ROUTINES.contains(&self.routine.as_str())
     }
 
     pub fn is_timeout(&self) -> bool {

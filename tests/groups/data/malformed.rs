@@ -105,7 +105,11 @@ fn no_sequence_of_rows_crashes_an_applier() {
 
 /// Replays the changes, and reads what they have left. Panics if that ends the connection.
 fn is_accepted(applier: &Session, table: &str, changes: &[u8]) -> bool {
-    let fragment = codec::encode(&Fragment { changes: Changes(changes), attempt: Attempt::Trial });
+    let fragment = codec::encode(&Fragment {
+        changes: Changes(changes),
+        attempt: Attempt::Trial,
+        allows_earlier_release: false,
+    });
     let hex: String = fragment.iter().map(|byte| format!("{byte:02x}")).collect();
     let sql = format!(
         "ROLLBACK; BEGIN; SELECT interlock.replay('\\x{hex}'); SELECT length(r::text) FROM {table} r"

@@ -2,4 +2,5 @@
 
 mod choice;
 mod major_upgrade;
+mod minor_updates;
 mod newer_features;

@@ -15,10 +15,11 @@ use std::collections::VecDeque;
 
 use crate::data::values::{mismatch, well_formed};
 use crate::data::{last_change, position};
-pub use crate::pg::backend::argument;
+use crate::pg::backend::argument;
 use crate::pg::backend::{Local, Scratch};
 use crate::pg::catalog;
 use crate::pg::settings::require_applier;
+pub use crate::schema::replay::origin_release;
 use crate::tuning::wal_writer;
 use crate::{feed, schema, sequences, session, sql_function};
 use interlock_changes::history::History;
@@ -98,7 +99,8 @@ unsafe fn replay(call: pg_sys::FunctionCallInfo) -> Datum {
         let mut applier = Applier::new(fragment.attempt);
         applier.is_job = true;
         applier.windows_after = Some(0);
-        applier.apply_all(fragment.changes);
+        let apply = || applier.apply_all(fragment.changes);
+        origin_release::ALLOWS_EARLIER.during(fragment.allows_earlier_release, apply);
         applier.close();
     };
     match fragment.attempt {

@@ -5,6 +5,7 @@
 
 pub mod crash_loop;
 pub mod drain;
+pub mod minor_update;
 pub mod process;
 pub mod restart;
 pub mod supervisor;

@@ -9,7 +9,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use super::restart::Restart;
 use super::supervisor::Supervisor;
-use super::{drain, systemd, wiring};
+use super::{drain, minor_update, systemd, wiring};
 use crate::error::{Context, Result, failed};
 use crate::group::certificates;
 use crate::member::Member;
@@ -42,14 +42,14 @@ pub fn run(config: Config) -> Result<()> {
     runtime.shutdown_background();
     match ended? {
         Ended::Signalled => Ok(()),
-        Ended::Frozen => Err(restart.execute()),
+        Ended::ToRestart => Err(restart.execute()),
     }
 }
 
 /// Why the member has shut down.
 enum Ended {
     Signalled,
-    Frozen,
+    ToRestart,
 }
 
 /// Once glibc has seen a large block freed, it carves the next ones out of its heaps, which it
@@ -106,13 +106,19 @@ async fn run_until_signalled(config: Config, restart: &Restart) -> Result<Ended>
         tracing::info!("waiting for the transactions under way; SIGINT cuts that short");
         drain::let_transactions_finish(&member).await
     };
+    let updated = async {
+        minor_update::await_turn(&member).await;
+        tracing::info!("restarting, because another release of PostgreSQL has been installed");
+        drain::let_transactions_finish(&member).await
+    };
     let ended = tokio::select! {
         error = supervisor.keep_running() => Err(error),
         _ = terminated => Ok(Ended::Signalled),
         _ = interrupt.recv() => Ok(Ended::Signalled),
+        _ = updated => Ok(Ended::ToRestart),
         _ = frozen => {
             tracing::error!("restarting, because a thread of the gateway has frozen");
-            Ok(Ended::Frozen)
+            Ok(Ended::ToRestart)
         }
     };
     supervisor.shut_down().await;

@@ -373,6 +373,10 @@ impl Supervisor {
     async fn start_postgres(&mut self) -> Result<(), Trouble> {
         let member = &self.member;
         member.enter(State::Starting, STARTING);
+        let postgres = member.postgres.clone();
+        let release = in_background(move || postgres.claim_for_release()).await;
+        let release = release.map_err(|error| Trouble::Passing(error.to_string()))?;
+        member.releases.lock().running = Some(release);
         let old_files = OldFiles::list(&member.postgres).await;
         let server = Server::spawn(&member.postgres).await;
         let server = server.map_err(|error| self.undiagnosed(error.to_string()))?;
@@ -394,8 +398,12 @@ impl Supervisor {
             true => member.enter(State::Stopped, SILENT),
             false => member.enter(State::Starting, STARTING),
         };
+        let checks = async {
+            check_recovery(member, old_files).await?;
+            member.postgres.check_versioned_types(release).await
+        };
         tokio::select! {
-            checked = check_recovery(member, old_files) => {
+            checked = checks => {
                 checked.map_err(|error| Trouble::Passing(error.to_string()))
             }
             hang = watch_for_hang(&member.postgres, silent) => Err(Trouble::Hang(hang)),
@@ -508,6 +516,7 @@ fn replicator_trouble(failure: &Failure) -> Trouble {
     let reason = failure.to_string();
     match failure {
         Failure::Log(_) | Failure::Damaged(_) => Trouble::Database(reason),
+        Failure::EarlierRelease(_) => Trouble::Database(reason),
         Failure::Format(_) => Trouble::Fatal(Error::Refused(reason)),
         Failure::Apply(_) | Failure::Refused(_) => Trouble::Doubtful(reason),
         // Another member's database has the row already, and to copy it takes little memory.

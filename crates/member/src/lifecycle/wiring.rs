@@ -104,7 +104,7 @@ pub fn replicator(member: &Member) -> ReplicatorConfig {
 /// The member holds the replicator and these hold the member, until the supervisor lets go.
 pub fn hooks(member: &Arc<Member>) -> Hooks {
     let (gateway, asked, marked) = (member.gateway.clone(), member.clone(), member.clone());
-    let asker = member.clone();
+    let (asker, updated) = (member.clone(), member.clone());
     let sessions = member.gateway.clone();
     Hooks {
         preempt: Box::new(move |pid, seen_at, table| gateway.preempt(pid, seen_at, table)),
@@ -114,6 +114,10 @@ pub fn hooks(member: &Arc<Member>) -> Hooks {
         long_waits: member.postgres.long_waits.sender.clone(),
         crashes: member.crashes.clone(),
         lives: member.postgres.lives.clone(),
+        is_kept_elsewhere: Box::new(move |position| {
+            let member = updated.clone();
+            Box::pin(async move { super::minor_update::is_kept_elsewhere(&member, position).await })
+        }),
         extensions: Box::new(move || {
             let member = asker.clone();
             Box::pin(async move { extensions::ask_others(&member).await })

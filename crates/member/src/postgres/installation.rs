@@ -16,6 +16,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::sync::OnceLock;
 
+use interlock_link::Release;
+
 use crate::config::Postgres as PostgresConfig;
 use crate::error::{Context, Error, Result};
 
@@ -95,6 +97,11 @@ impl Installation {
         Self::find(config, major)
     }
 
+    /// The release that is installed now, which changes when the machine is updated.
+    pub(super) fn release(&self) -> Option<Release> {
+        release_of_programs(&self.bin_dir)
+    }
+
     /// Whether it can compress its WAL with LZ4, which is an option of PostgreSQL's build.
     pub(super) fn has_lz4(&self) -> bool {
         // It checks the settings on its command line before it misses its data directory.
@@ -158,14 +165,17 @@ fn own_files(name: &str) -> impl Iterator<Item = PathBuf> + use<> {
 }
 
 fn major_of_programs(bin_dir: &Path) -> Option<u32> {
+    release_of_programs(bin_dir).map(|it| it.major)
+}
+
+fn release_of_programs(bin_dir: &Path) -> Option<Release> {
     let output = run(bin_dir.join("postgres"), &["--version"])?;
-    major_in(&String::from_utf8_lossy(&output.stdout))
+    release_in(&String::from_utf8_lossy(&output.stdout))
 }
 
 /// Reads a line such as `postgres (PostgreSQL) 17.2 (Debian 17.2-1)`.
-fn major_in(version: &str) -> Option<u32> {
-    let (_, number) = version.split_once("(PostgreSQL) ")?;
-    number.split(|letter: char| !letter.is_ascii_digit()).next()?.parse().ok()
+fn release_in(version: &str) -> Option<Release> {
+    Release::parse(version.split_once("(PostgreSQL) ")?.1)
 }
 
 fn number_in(file: &Path) -> Option<u32> {
@@ -182,6 +192,7 @@ mod tests {
 
     #[test]
     fn the_major_version_is_read_from_a_release_or_a_beta() {
+        let major_in = |version| release_in(version).map(|it| it.major);
         assert_eq!(major_in("postgres (PostgreSQL) 15.20 (Debian 15.20-0+deb12u1)\n"), Some(15));
         assert_eq!(major_in("postgres (PostgreSQL) 18beta1\n"), Some(18));
         assert_eq!(major_in(""), None);

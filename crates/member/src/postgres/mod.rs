@@ -17,6 +17,7 @@ mod output;
 mod padding;
 mod plain;
 pub mod records;
+mod releases;
 mod server;
 pub(crate) mod settings;
 pub mod temporary_files;

@@ -61,6 +61,7 @@ impl Postgres {
         database: &str,
         script: &str,
     ) -> Result<Vec<String>> {
+        self.check_release(INCOMING)?;
         let mut command = self.server_program(&["--single", "-j"], INCOMING);
         command.args(options.split_whitespace());
         // An existing database's owner may have set defaults, which must not steer a superuser.

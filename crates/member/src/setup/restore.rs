@@ -86,6 +86,7 @@ fn restore_backup(postgres: &Postgres, archive: &Archive, plan: &RestorePlan) ->
 /// Runs PostgreSQL on `incoming` until it has reached its target, and shuts it down.
 fn recover(postgres: &Postgres, dir: &DataDir) -> Result<()> {
     let log = dir.path(RUN).join("recovery.log");
+    postgres.check_release(INCOMING)?;
     let mut command = postgres.server_program(&[], INCOMING);
     command.args(RECOVERY_SETTINGS.iter().flat_map(|setting| ["-c", setting]));
     // These are for `restore_command`. It must not need a spool directory, which may be another user's.

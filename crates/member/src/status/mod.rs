@@ -22,6 +22,9 @@ pub struct Status {
     pub format_newest: u32,
     pub pid: u32,
     pub postgres_pid: Option<u32>,
+    /// A later release of PostgreSQL is installed than it runs.
+    #[serde(default)]
+    pub is_restart_due: bool,
     pub state: State,
     /// Why the member is not online or is stalled, and what it is waiting for.
     pub reason: Option<String>,

@@ -244,7 +244,13 @@ async fn save_job(
     let (_turn, is_due) = watch::channel(Some(batch.clone()));
     let mut session = JobSession::begin(context, job, is_due, &<_>::default()).await?;
     while let Some(row) = record.next().await? {
-        session.replay(&Fragment { changes: Changes(&row), attempt: Attempt::Decided }).await?;
+        session
+            .replay(&Fragment {
+                changes: Changes(&row),
+                attempt: Attempt::Decided,
+                allows_earlier_release: false,
+            })
+            .await?;
     }
     session.commit(&batch).await
 }

@@ -119,7 +119,7 @@ struct Worker {
 impl Worker {
     fn start(context: Arc<WorkerContext>, source: Source, spec: JobSpec) -> Self {
         let (turn, ordered) = watch::channel(None);
-        let run = Run { context, source, spec, turn: ordered };
+        let run = Run { context, source, spec, turn: ordered, allows_earlier_release: false };
         Self { turn, task: tokio::spawn(run.work()) }
     }
 
@@ -140,6 +140,8 @@ struct Run {
     spec: JobSpec,
     /// Set once the job has committed in the log, and all before it is applied.
     turn: watch::Receiver<Option<Batch>>,
+    /// No other member has applied the job, so this one cannot differ from any by doing it on a later release of PostgreSQL.
+    allows_earlier_release: bool,
 }
 
 impl Run {
@@ -161,6 +163,14 @@ impl Run {
             match committed.await {
                 Ok(()) => return Ok(()),
                 Err(Interruption::GaveWay) => {}
+                Err(Interruption::Error(error))
+                    if error.is_of_earlier_release() && !self.allows_earlier_release =>
+                {
+                    if (self.context.shared.hooks.is_kept_elsewhere)(batch.upto).await {
+                        return Err(Failure::EarlierRelease(error.text));
+                    }
+                    self.allows_earlier_release = true;
+                }
                 Err(Interruption::Error(error)) => {
                     retries.after(&batch, &error, &self.context.blockers).await?;
                     attempt = Attempt::Retry;
@@ -281,7 +291,11 @@ impl Run {
             };
             let Some(changes) = piece else { return Ok(()) };
             let (began, pid) = (Instant::now(), session.pid());
-            let fragment = Fragment { changes: Changes(&changes), attempt };
+            let fragment = Fragment {
+                changes: Changes(&changes),
+                attempt,
+                allows_earlier_release: self.allows_earlier_release,
+            };
             tokio::select! {
                 biased;
                 replayed = session.replay(&fragment) => replayed?,

@@ -6,6 +6,7 @@ pub mod digests;
 pub mod index_storage;
 pub mod order;
 pub mod origin_format;
+pub mod origin_release;
 pub mod redefined;
 pub mod resend;
 pub mod settings;
@@ -41,6 +42,7 @@ use crate::pg::tree::{self, Tree, all, c_text, word};
 /// that only this member has is in the way. In a trial that aborts the job. Once the job has
 /// committed, the obstacle must be cleared, starting with the least disruptive step.
 pub fn statement(statement: &Statement, tries: Attempt) {
+    origin_release::require(statement, tries);
     // Before the remedies, which would end sessions and bring no files.
     if !statement.extensions.is_empty() {
         with_settings(statement, || {

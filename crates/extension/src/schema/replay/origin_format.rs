@@ -25,8 +25,8 @@ pub fn of_database() -> u32 {
     version.first().and_then(|it| it.parse().ok()).unwrap_or(FORMAT_ROLLING)
 }
 
-pub fn setting() -> Setting {
-    Setting { name: SETTING.into(), value: of_database().to_string(), needs_superuser: false }
+pub fn setting(format: u32) -> Setting {
+    Setting { name: SETTING.into(), value: format.to_string(), needs_superuser: false }
 }
 
 /// One that names none is taken to be of the format from which this database was upgraded, unless it has

@@ -9,7 +9,7 @@ use std::ffi::{CStr, CString};
 use interlock_changes::schema::{Setting, Settings};
 use pgrx::pg_sys::{self, GucContext, GucSource, Oid, VariableSetKind, config_generic};
 
-use super::origin_format;
+use super::{origin_format, origin_release};
 use crate::pg::catalog::null;
 use crate::pg::compat;
 use crate::pg::settings::builtin;
@@ -60,7 +60,9 @@ pub fn of_session(tree: Tree) -> Settings {
     let stack_kb = value_of("max_stack_depth").and_then(|it| it.parse::<u32>().ok());
     let value = (stack_kb.expect("it is a number") + STACK_MARGIN_KB).to_string();
     current.push(Setting { name: "max_stack_depth".into(), value, needs_superuser: true });
-    current.push(origin_format::setting());
+    let format = origin_format::of_database();
+    current.push(origin_format::setting(format));
+    current.extend(origin_release::setting(format));
 
     let stored = stored_by(tree);
     let copied = stored.iter().filter(|it| it.kind == VariableSetKind::VAR_SET_CURRENT);
@@ -151,7 +153,8 @@ fn loaded_libraries() -> Vec<String> {
 pub fn during<R>(settings: &Settings, author: Oid, run: impl FnOnce() -> R) -> R {
     let _default_path = DefaultPath::replace(&settings.default_path);
     crate::pg::catalog::with_settings(&FIXED, || {
-        let real = settings.current.iter().filter(|it| it.name != origin_format::SETTING);
+        let notes = [origin_format::SETTING, origin_release::SETTING];
+        let real = settings.current.iter().filter(|it| !notes.contains(&&*it.name));
         for Setting { name, value, needs_superuser } in real {
             let context =
                 if *needs_superuser { GucContext::PGC_SUSET } else { GucContext::PGC_USERSET };

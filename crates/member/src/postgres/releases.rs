@@ -1,0 +1,79 @@
+//! Keeps a database from an earlier release of PostgreSQL than one that has run on it.
+//!
+//! A minor release may store what its predecessors mishandle. So the database names the latest in a
+//! file, which travels with a state transfer and a backup.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+
+use interlock_link::Release;
+
+use super::Postgres;
+use crate::error::{Error, Result, failed};
+use crate::storage::data_dir::PG;
+use crate::storage::files;
+
+const RELEASE_FILE: &str = "interlock_postgres_release";
+
+/// Whether any type has a version, which its values must bear. Releases before 15.20 write them without.
+const HAS_VERSIONED_TYPES: &str =
+    "SELECT EXISTS (SELECT FROM pg_attribute WHERE attoptions::text LIKE '%pg\\_attver=%')";
+
+impl Postgres {
+    /// The release that would start now.
+    pub fn installed_release(&self) -> Result<Release> {
+        let unknown = || Error::Failed("could not learn PostgreSQL's version from it".into());
+        self.installation.release().ok_or_else(unknown)
+    }
+
+    /// Changes whenever the server's program is replaced, and is cheaper to get than its release.
+    pub fn installation_stamp(&self) -> Option<[i64; 2]> {
+        let program = fs::metadata(self.installation.bin_dir.join("postgres")).ok()?;
+        Some([program.ino().cast_signed(), program.ctime()])
+    }
+
+    /// Returns the installed release, unless a later one has run on the database under `name`.
+    pub fn check_release(&self, name: &str) -> Result<Release> {
+        let (own, noted) =
+            (self.installed_release()?, fs::read_to_string(self.dir.path(name).join(RELEASE_FILE)));
+        match noted.ok().and_then(|it| Release::parse(&it)) {
+            Some(latest) if latest.major == own.major && latest > own => {
+                Err(too_old(&format!("PostgreSQL {latest}"), own))
+            }
+            _ => Ok(own),
+        }
+    }
+
+    /// The same for the member's own database, on which that release is about to run.
+    pub fn claim_for_release(&self) -> Result<Release> {
+        let own = self.check_release(PG)?;
+        files::replace(&self.dir.path(PG).join(RELEASE_FILE), format!("{own}\n").as_bytes())?;
+        Ok(own)
+    }
+
+    /// Refuses a database that a later release has written without leaving that file, if it shows what is known to do harm.
+    pub async fn check_versioned_types(&self, running: Release) -> Result<()> {
+        let mut client = self.connect().await?;
+        let is_unfit = async {
+            if !client.query_one(HAS_VERSIONED_TYPES, &[]).await?.get::<_, bool>(0) {
+                return Ok(false);
+            }
+            let probe = client.transaction().await?;
+            probe.batch_execute("CREATE TYPE pg_temp.probe AS (field int)").await?;
+            let is_versioned = "SELECT attoptions IS NOT NULL FROM pg_attribute
+                                WHERE attrelid = 'pg_temp.probe'::regclass AND attnum = 1";
+            let is_versioned: bool = probe.query_one(is_versioned, &[]).await?.get(0);
+            probe.rollback().await.map(|()| !is_versioned)
+        };
+        match is_unfit.await.map_err(failed("check the versions of types"))? {
+            true => Err(too_old("a release of PostgreSQL that gives types versions", running)),
+            false => Ok(()),
+        }
+    }
+}
+
+fn too_old(writer: &str, own: Release) -> Error {
+    Error::Refused(format!(
+        "the database was written by {writer}, and this machine has only {own}; update PostgreSQL here"
+    ))
+}
