@@ -221,10 +221,11 @@ impl Conversation {
         description
     }
 
+    /// A conversation that has been closed meanwhile stays so. Its last word has said that the outcome is unknown.
     pub fn leave_convoy(&mut self, arrival: BatchOutcome) {
-        let Phase::Riding(ride) = std::mem::replace(&mut self.phase, Phase::Serving) else {
-            unreachable!("only a rider arrives");
-        };
+        let Phase::Riding(ride) = &mut self.phase else { return };
+        let ride = std::mem::take(&mut **ride);
+        self.phase = Phase::Serving;
         self.cycle.may_have_committed |=
             matches!(arrival, BatchOutcome::Committed { .. } | BatchOutcome::Unknown);
         match arrival {

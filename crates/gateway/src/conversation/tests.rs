@@ -939,3 +939,23 @@ fn the_time_in_line_counts_against_the_timeouts_of_a_run_alone() {
     let sent = it.conversation.for_backend().unwrap().writable();
     assert!(sent.windows(queued.len()).any(|it| it == queued));
 }
+
+#[test]
+fn a_rider_that_is_closed_just_as_it_leaves_its_line_stays_closed() {
+    let endings: [fn(&mut Conversation); 3] = [
+        Conversation::hang_up,
+        |it| it.close(Some(&crate::errors::out_of_memory())),
+        |it| it.terminate(&crate::errors::shutting_down()),
+    ];
+    for end in endings {
+        for arrival in [BatchOutcome::Alone, BatchOutcome::Lost, BatchOutcome::Unknown] {
+            let (mut it, _) = rider_with(1000, 0);
+            end(&mut it.conversation);
+            it.conversation.advance(&it.conditions);
+            let last_word = it.conversation.for_client().writable().to_vec();
+            it.conversation.leave_convoy(arrival);
+            assert_eq!(it.conversation.advance(&it.conditions), Need::Close);
+            assert_eq!(it.conversation.for_client().writable(), last_word);
+        }
+    }
+}
