@@ -88,6 +88,12 @@ impl Log {
             (evidence.receipt.take().map(|file| Receipt { file }), evidence.secret);
         let reached = receipt.as_ref().map(Receipt::read).unwrap_or_default();
         let serial = found.last().map_or(0, |last| last.name.serial).max(reached.serial) + 1;
+        if let Some(last) = found.last().filter(|_| evidence.shows_unfinished_write()) {
+            match rewrite_last_frame(&*disk, last.name) {
+                Err(LogError::Corrupt { .. }) => {}
+                result => result?,
+            }
+        }
         let mut unreadable = Vec::new();
         let (mut outline, mut repair, end) = loop {
             let Some(last) = found.last() else { break Default::default() };
@@ -197,14 +203,9 @@ impl Log {
     }
 
     /// Makes the writes durable, in order, with as few flushes as their size allows.
+    ///
+    /// A failure is like a crash at that point. Nobody has been told of the write, and the witness still names it.
     pub fn write(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<(), LogError> {
-        self.write_in_frames(writes).inspect_err(|_| {
-            // After a failed write or flush, what the disk shows may not be what it holds.
-            let _ = self.segment_set.witness.lock().set_trusted(false);
-        })
-    }
-
-    fn write_in_frames(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<(), LogError> {
         let mut merged: Option<Frame> = None;
         let mut merged_bytes = 0;
         for write in writes {
@@ -363,6 +364,25 @@ fn absorb(outline: &mut LogMetadata, frame: &Frame) {
     frame.entries.iter().for_each(|entry| outline.append(entry));
     outline.term_and_vote = frame.term_and_vote;
     outline.commit = outline.commit.max(frame.commit.min(outline.last()));
+}
+
+/// After a failed flush, a frame can be readable although the disk lacks it, and no later flush would write it.
+/// So it is written once more, unchanged, before it can count as flushed.
+fn rewrite_last_frame(disk: &dyn Disk, name: Name) -> Result<(), LogError> {
+    const STEP_BYTES: usize = 1 << 20;
+    let mut reader = SegmentReader::new(name, disk.open(&name.to_string())?)?;
+    let (.., first) = reader.preamble()?;
+    let mut last = first..first;
+    while let Some((_, end)) = reader.frame(last.end)? {
+        last = last.end..end;
+    }
+    let (file, mut bytes) = (disk.open(&name.to_string())?, Vec::new());
+    for offset in last.clone().step_by(STEP_BYTES) {
+        bytes.resize(STEP_BYTES.min((last.end - offset) as usize), 0);
+        file.read_at(&mut bytes, offset)?;
+        file.write_at(&bytes, offset)?;
+    }
+    Ok(file.sync()?)
 }
 
 /// The log as it stands after the intact frames of one segment, and where they end.

@@ -63,6 +63,11 @@ impl Evidence {
             secret: 0,
         }
     }
+
+    /// Whether the last write was cut short by a crash, or has failed.
+    pub(crate) fn shows_unfinished_write(&self) -> bool {
+        self.witness.as_deref().and_then(Record::read).is_some_and(|it| it.pending.is_some())
+    }
 }
 
 /// All that a member may have promised: Raft's hard state, and the entry that ends its log. An index

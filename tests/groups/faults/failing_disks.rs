@@ -73,6 +73,24 @@ fn a_member_whose_write_fails_stops_and_comes_back_right() {
 }
 
 #[test]
+fn sales_go_on_beside_a_dead_member_once_the_failing_disk_works_again() {
+    let group = Group::start_rigged(3, &[Rig::Disks]);
+    group.run("CREATE TABLE sale ()");
+    let sell = || group.try_session(1)?.try_run("INSERT INTO sale DEFAULT VALUES");
+    wait_until("none is a suspect", || (1..=3).all(|id| !group.status(id).suspect));
+    group.kill(3);
+    for failure in [DiskFailure::Flushes, DiskFailure::Writes] {
+        eventually(sell);
+        set_failure(&group, 2, Some(failure));
+        sell().expect_err("acknowledged");
+        wait_for_stop(&group, 2);
+        set_failure(&group, 2, None);
+    }
+    eventually(sell);
+    group.assert_identical_on(&[1, 2]);
+}
+
+#[test]
 fn a_log_on_a_volume_of_its_own_fails_too() {
     let volume = interlock_tests::scratch_dir();
     let setting = format!("log_dir={}", volume.path().display());

@@ -25,15 +25,19 @@ fn a_bare_majority_goes_on_after_all_its_processes_crash_in_the_middle_of_writes
 }
 
 #[test]
-fn a_member_whose_disk_failed_is_a_suspect() {
-    let (mut world, all) = group(0, 3, None);
-    world.fail_disk_soon(all[1]);
-    while world.running().contains(&all[1]) {
-        world.write(all[0], 0);
-        world.run_for(SECOND / 1000);
+fn a_member_whose_disk_failed_comes_back_trusted_and_makes_a_majority_with_one_other() {
+    for seed in 0..TELLINGS {
+        let (mut world, all) = group(seed, 3, None);
+        world.fail_disk_soon(all[1]);
+        while world.running().contains(&all[1]) {
+            world.write(all[0], 0);
+            world.run_for(SECOND / 1000);
+        }
+        world.cut_power(all[2]);
+        world.start(all[1]);
+        assert!(!world.status(all[1]).suspect);
+        commit(&mut world, &all[..2]);
     }
-    world.start(all[1]);
-    assert!(world.status(all[1]).suspect);
 }
 
 #[test]
