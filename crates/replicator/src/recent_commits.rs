@@ -17,6 +17,8 @@ pub struct RecentCommits {
     slots: Box<[AtomicU64]>,
     /// The last commit that counts as a rival of every claim.
     last_sweeping: AtomicU64,
+    /// The last of those that may have changed the schema, or emptied a table.
+    last_schema_change: AtomicU64,
     /// The last of the others. It is boxed, so that writing it does not slow the readers of those.
     last: Box<AtomicU64>,
 }
@@ -24,7 +26,8 @@ pub struct RecentCommits {
 impl Default for RecentCommits {
     fn default() -> Self {
         let slots = std::iter::repeat_with(AtomicU64::default).take(SLOTS).collect();
-        Self { slots, last_sweeping: AtomicU64::default(), last: Box::default() }
+        let (last_sweeping, last_schema_change, last) = Default::default();
+        Self { slots, last_sweeping, last_schema_change, last }
     }
 }
 
@@ -46,6 +49,14 @@ impl RecentCommits {
 
     pub fn last_sweeping(&self) -> Position {
         Position(self.last_sweeping.load(Relaxed))
+    }
+
+    pub fn record_schema_change(&self, at: Position) {
+        self.last_schema_change.store(at.0, Relaxed);
+    }
+
+    pub fn last_schema_change(&self) -> Position {
+        Position(self.last_schema_change.load(Relaxed))
     }
 
     pub fn may_have_rival(&self, claims: &[Claim], since: Position) -> bool {

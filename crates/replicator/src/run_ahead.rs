@@ -42,6 +42,11 @@ impl Replicator {
         Some(self.shared.recent_commits.last_sweeping()).filter(|&it| it <= visible)
     }
 
+    /// Whether a schema change after this position is visible here, or is about to be.
+    pub fn has_schema_changed_after(&self, position: Position) -> bool {
+        self.shared.recent_commits.last_schema_change() > position
+    }
+
     /// Whether a statement that saw the commits up to `seen` would have done the same after all that are certified here.
     pub fn has_missed_nothing(&self, lead: Lead, seen: Position, checks: &[Claim]) -> bool {
         self.standing() == Standing::Online

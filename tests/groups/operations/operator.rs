@@ -8,8 +8,8 @@ use std::process::Command;
 
 use interlock_member::admin;
 use interlock_tests::{
-    Group, Load, Machine, MemberId, Session, State, executable, interlock, postgres_major, run,
-    scratch_dir, wait_until,
+    Group, Load, Machine, MemberId, Session, State, Stopped, eventually, executable, interlock,
+    postgres_major, run, scratch_dir, wait_until,
 };
 use nix::sys::signal::Signal;
 
@@ -141,6 +141,39 @@ fn restarted_members_wait_for_the_missing_one_until_they_are_vouched_for() {
     });
     interlock(&["vouch", "--config", &config_of(&group, 1)]).succeeds();
     group.run("INSERT INTO seat VALUES (1)");
+}
+
+#[test]
+fn check_lets_commits_pass_while_it_digests_the_schema_and_ends_if_that_changes() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE sale ()");
+    let (seller, observer, holder) = (group.session(1), group.operator(1), group.operator(1));
+    let certified = || group.status(1).replication.expect("it is running").tally.commits;
+    let sell = "INSERT INTO sale DEFAULT VALUES";
+    let watchers =
+        "SELECT pid FROM pg_stat_activity WHERE query LIKE 'WITH backends AS MATERIALIZED%'";
+    for (sql, passes) in [(sell, true), ("CREATE SCHEMA other", false)] {
+        wait_until("no check is under way", || observer.run(watchers).is_empty());
+        // The mark waits behind this sale.
+        let (appliers, before) = (Stopped::appliers(&group, &[1]), certified());
+        let sale = seller.send(sell);
+        wait_until("it is certified", || certified() > before);
+        let admin = group.admin(1);
+        let check = std::thread::spawn(move || admin.check());
+        // It would end a check that waits for a lock.
+        let watcher = eventually(|| observer.run(watchers).pop().ok_or("it has not looked yet"));
+        let watcher = Stopped::in_their_sleep(&[watcher]);
+        holder.run("BEGIN; LOCK TABLE pg_ts_config_map");
+        drop(appliers);
+        sale.wait().unwrap();
+        let waits = "SELECT 1 FROM pg_locks WHERE NOT granted";
+        wait_until("it digests the schema", || !observer.run(waits).is_empty());
+        seller.run(sql);
+        holder.run("ROLLBACK");
+        wait_until("it goes on", || observer.run(waits).is_empty());
+        drop(watcher);
+        assert_eq!(check.join().unwrap().is_ok_and(|it| it.passed()), passes, "{sql}");
+    }
 }
 
 #[test]

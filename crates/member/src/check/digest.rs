@@ -7,7 +7,7 @@ use std::time::Duration;
 use interlock_replicator::end_backend;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
-use tokio_postgres::{Client, Error, SimpleQueryMessage};
+use tokio_postgres::{Client, Error, Row, SimpleQueryMessage};
 
 /// For each object, by name, a text that is equal exactly where the object is.
 pub type Digests = BTreeMap<String, String>;
@@ -67,11 +67,15 @@ impl Examiner {
         Ok(Self { client, _alive, tables: Vec::new(), digests: Digests::new() })
     }
 
-    /// Takes the snapshot, and does the things that a snapshot does not make safe to do later:
-    /// definitions are printed from the newest catalog, a sequence is written in place, and a table that is truncated or
-    /// rewritten looks empty to an older snapshot.
+    /// Takes the snapshot, and reads the sequences, which are written in place.
     pub async fn freeze(&mut self) -> Result<(), Error> {
         self.client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
+        self.read_sequences().await
+    }
+
+    /// Holds only if the schema has not changed since the snapshot: definitions are printed from the newest catalog,
+    /// and a table that is truncated or rewritten looks empty to an older snapshot. Afterwards locks see to that.
+    pub async fn digest_schema(&mut self) -> Result<(), Error> {
         self.tables = self.client.query(TABLES, &[]).await?.iter().map(|row| row.get(0)).collect();
         // LOCK TABLE would refuse a materialized view, and planning a query would run the owner's
         // index expressions as a superuser. Parsing one takes the lock.
@@ -79,8 +83,10 @@ impl Examiner {
         let locks = self.tables.iter().map(lock);
         self.client.batch_execute(&locks.collect::<String>()).await?;
         let objects = self.client.query(SCHEMA, &[]).await?;
-        self.digests.extend(objects.iter().map(|row| (row.get(0), row.get(1))));
-        self.read_sequences().await
+        // One that has been dropped meanwhile may have neither.
+        let text = |row: &Row, at: usize| row.get::<_, Option<String>>(at).unwrap_or_default();
+        self.digests.extend(objects.iter().map(|row| (text(row, 0), text(row, 1))));
+        Ok(())
     }
 
     async fn read_sequences(&mut self) -> Result<(), Error> {
@@ -92,7 +98,7 @@ impl Examiner {
                 self.digests.insert(name, state);
             }
         }
-        Ok(())
+        self.client.batch_execute("RELEASE unlocked").await
     }
 
     /// Reads every row.

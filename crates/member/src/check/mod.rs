@@ -29,6 +29,10 @@ const MARK_WAIT_MAX: Duration = Duration::from_secs(60);
 /// The applier goes on after this long even if the snapshot is not ready, and the check fails.
 const PAUSE_MAX: Duration = Duration::from_secs(5);
 
+/// After the snapshot, the applier waits this long for the schema's digest. A larger schema is digested
+/// beside the applier, and the check fails if it changes meanwhile.
+const SCHEMA_PAUSE_MAX: Duration = Duration::from_millis(100);
+
 /// Digests may take hours, so a member says this often that it is still at work.
 const HEARTBEAT: Duration = Duration::from_secs(1);
 const SILENCE_MAX: Duration = Duration::from_secs(15);
@@ -124,7 +128,7 @@ pub async fn take_part(member: &Member, token: u64, mut stream: Stream) -> Resul
 
 /// Gets ready for the mark, and returns the work that remains.
 async fn prepare(member: &Member, token: u64) -> Result<impl Future<Output = Result<Finding>>> {
-    member.replicator()?;
+    let replicator = member.replicator()?;
     let action = "digest the database (a schema change ends a check)";
     let (client, watcher) = tokio::try_join!(member.postgres.connect(), member.postgres.connect())?;
     let mut examiner = Examiner::prepare(client, watcher).await.map_err(failed(action))?;
@@ -134,7 +138,23 @@ async fn prepare(member: &Member, token: u64) -> Result<impl Future<Output = Res
         let reached = timeout(MARK_WAIT_MAX, mark).await;
         let (position, resume) = reached.map_err(|_| late())?.map_err(|_| late())?;
         examiner.freeze().await.map_err(failed(action))?;
-        resume.send(()).map_err(|()| Error::Failed("its snapshot took too long".into()))?;
+        if resume.is_closed() {
+            return Err(Error::Failed("its snapshot took too long".into()));
+        }
+        {
+            let mut schema = std::pin::pin!(examiner.digest_schema());
+            let in_pause = timeout(SCHEMA_PAUSE_MAX, &mut schema).await.ok();
+            if let Some(digested) = in_pause {
+                digested.map_err(failed(action))?;
+                resume.send(()).map_err(|()| Error::Failed("its snapshot took too long".into()))?;
+            } else {
+                drop(resume);
+                schema.await.map_err(failed(action))?;
+                if replicator.has_schema_changed_after(position) {
+                    return Err(Error::Failed(format!("could not {action}")));
+                }
+            }
+        }
         Ok((position, examiner.finish().await.map_err(failed(action))?))
     })
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use interlock_changes::Summary;
+use interlock_changes::{Change, Summary};
 use interlock_link::{Fragment, Report};
 use interlock_writeset::{JobSpec, Position, codec};
 use parking_lot::Mutex;
@@ -115,6 +115,7 @@ pub struct JobSession {
     backend: WorkerBackend,
     /// What it has changed so far, for its batch's record.
     summary: Summary,
+    has_changed_schema: bool,
     /// Its place in the group's graph of waits.
     _edge: Option<WorkerEdge>,
 }
@@ -135,7 +136,15 @@ impl JobSession {
         }
         let pid = backend.connection().pid();
         let _edge = running.map(|key| context.shared.locks.add_worker(key, pid));
-        Ok(Self { context, source, turn, backend, summary: Summary::default(), _edge })
+        Ok(Self {
+            context,
+            source,
+            turn,
+            backend,
+            summary: Summary::default(),
+            has_changed_schema: false,
+            _edge,
+        })
     }
 
     pub fn pid(&mut self) -> i32 {
@@ -143,6 +152,8 @@ impl JobSession {
     }
 
     pub async fn replay(&mut self, fragment: &Fragment<'_>) -> Result<(), Interruption> {
+        self.has_changed_schema |=
+            Change::read_all(fragment.changes.0).any(|it| matches!(it, Ok(Change::Schema(_))));
         if self.context.shared.config.records_batches {
             self.summary.add(fragment.changes.0);
         }
@@ -165,6 +176,9 @@ impl JobSession {
             .call("SELECT interlock.apply($1)", &codec::encode(&message))
             .await?;
         self.finish_statement().await?;
+        if self.has_changed_schema {
+            self.context.shared.recent_commits.record_schema_change(upto);
+        }
         // From here on it must not give way, since its commit may have happened.
         self.backend.connection().send_query("COMMIT").await?;
         loop {
