@@ -16,6 +16,9 @@ use crate::replication::drop_slot;
 /// How long writers are given to show themselves.
 const WATCH_TIME: Duration = Duration::from_millis(500);
 
+/// Each takes several commits, and a step that takes too long starts again.
+const SEQUENCES_PER_STEP: usize = 32;
+
 const STILL_WRITTEN: &str =
     "cannot finish while the old server is being written; stop its writers first";
 
@@ -79,7 +82,9 @@ impl Standstill {
         }
         let sequences =
             self.sequences().await.context("could not read the old server's sequences")?;
-        destination.commit(Work::Statements(&sequences), destination.stage).await?;
+        for some in sequences.chunks(SEQUENCES_PER_STEP) {
+            destination.commit(Work::Statements(some), destination.stage).await?;
+        }
         self.check().await?;
         self.client.batch_execute("COMMIT").await?;
         drop_slot(&self.client, &destination.slot).await?;

@@ -36,7 +36,7 @@ fn fail_to_finish(moving: &Move, obstacle: &str, meanwhile: impl FnOnce(&mut Run
 #[test]
 fn what_is_written_after_a_finish_that_lost_its_hold_arrives_with_the_next() {
     let moving = following(BOOKINGS, &[]);
-    fail_to_finish(&moving, "LOCK booking", |_| {
+    fail_to_finish(&moving, "ALTER SEQUENCE booking_id_seq CACHE 1", |_| {
         let holder = "SELECT pg_terminate_backend(pid, 60000) FROM pg_locks WHERE mode = 'ShareLock' AND relation > 0";
         assert_eq!(moving.old.run(holder), ["t"]);
     });

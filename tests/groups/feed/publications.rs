@@ -67,10 +67,11 @@ fn all_members_agree_on_a_job_beside_which_a_publication_changes() {
             "ALTER TABLE staging ADD more_{id} int; INSERT INTO {table} VALUES ({id})"
         ));
         wait_until("the job is open", || !watcher.run("TABLE interlock.jobs").is_empty());
-        let before = watcher.number("SELECT (interlock.status()->>'applied')::int8");
+        let turned_away = || group.status(1).replication.unwrap().tally.fenced;
+        let before = turned_away();
         let changing = root.send(change);
         wait_until("the log has met the change", || {
-            changing.is_answered() || group.status(1).applied.0 as i64 > before
+            changing.is_answered() || turned_away() > before
         });
         reader.run("COMMIT");
         load.wait().unwrap();

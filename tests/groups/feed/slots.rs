@@ -161,3 +161,12 @@ fn a_consumer_makes_its_temporary_slot_again_through_another_member() {
         assert!(replies.contains("C:CREATE_REPLICATION_SLOT"), "{replies}");
     }
 }
+
+#[test]
+fn a_default_that_is_too_deep_to_print_fails_no_commit() {
+    let group = Group::start(1);
+    create_slot(&group.superuser(1), "warehouse", "test_decoding");
+    group.run(&format!("{BOOKING}; CREATE TABLE fee (n int DEFAULT 0{})", " + 1".repeat(7000)));
+    group.run("INSERT INTO fee VALUES (1)");
+    assert_eq!(take_changes(&group.superuser(1)), ["table public.fee: INSERT: n[integer]:1"]);
+}

@@ -44,8 +44,10 @@ WITH line AS (
                 'number', attnum,
                 'type_oid', atttypid::int8,
                 'type_modifier', atttypmod,
+                -- One with very many nodes is left out. Printing it could overflow the stack, and so fail the commit.
                 'default', (SELECT pg_get_expr(adbin, 0) FROM pg_attrdef
-                            WHERE (adrelid, adnum) = (attrelid, attnum) AND attgenerated = ''),
+                            WHERE (adrelid, adnum) = (attrelid, attnum) AND attgenerated = ''
+                              AND cardinality(string_to_array(adbin::text, '{')) < 1000),
                 'is_identity', relreplident = 'f' OR is_chosen IS TRUE OR relreplident = 'd' AND is_primary IS TRUE,
                 'is_primary', is_primary IS TRUE,
                 'is_required', attnotnull,
