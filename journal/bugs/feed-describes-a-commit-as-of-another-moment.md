@@ -20,7 +20,7 @@
 1. A description lists every publication that there was, with its OID. The reader checks the consumer's names against that, follows a rename by the OID, and sends all commits before a failure.
 2. A recorded job and a change to a publication reserve the key `PUBLICATIONS`, and so take turns.
 3. Amounts are recorded in the C locale, with the shape of the array, row or range that holds them. The reader writes them in the consumer's locale.
-4. A commit checks the replica identity again if the schema has changed, and a write without one shares that key.
+4. A commit checks the replica identity again if the schema has changed, and a write without one shares a key of its table, which publishing that table claims.
 
 **Test.** `feed::publications`, `feed::money`, and the unit tests of `money.rs`.
 
@@ -32,3 +32,5 @@
 - Failing at any name that did not exist yet, as PostgreSQL 15 does. `CREATE PUBLICATION` and `ADD PUBLICATION` in one script would then stop a busy subscriber for good. So it fails only if none of the consumer's publications existed.
 - Hiding the list of names among the table's publications, which needs no format. It would have been a trick that every later reader must know.
 - Describing a job's tables again at its commit. The job may have renamed or dropped them by then.
+
+**An independent attack** found that the first form of 4, which used one key for all tables, failed `COMMIT`s on tables that nobody published. It also took a row that moved between partitions for a delete. Both are mended.

@@ -24,3 +24,7 @@
 - A lock in the group in place of the logged holder. It would outlast the hand-off by itself, but a replica's clients take no such locks.
 
 **Limit.** A `COMMIT` in the middle of a query string or a procedure moves the slot at once, and the client may lack rows that it was sent before. A proxy's acknowledgment counts as the client's.
+
+A statement that both writes and returns the changes moves the slot with its write. If its outcome is unknown, its client may lack the rows. Moving the slot later would instead count them twice for a function that stores them, and the two cannot be told apart.
+
+**An independent attack** found three holes, all mended and tested. A job that had written and was killed, or rolled back, moved its slot. A mere row lock passed for a write. A client whose machine had vanished kept the slot for a quarter of an hour, which `wal_sender_timeout` now bounds.

@@ -22,8 +22,7 @@ pub const ADVISORY: Key = Key::from_hash(0x85eb_ca77_c2b2_ae60);
 pub const UNTOLD: Key = Key::from_hash(0x1656_67b1_9e37_79fa);
 
 /// Shared by a job that the change feed records, since its trial notes its tables' publications; exclusive for a
-/// change to a publication. Both are reserved, so such jobs take turns, and neither loses. A write to a table
-/// without a replica identity shares it too, and loses to a change that came after it had looked.
+/// change to a publication. Both are reserved, so such jobs take turns, and neither loses.
 pub const PUBLICATIONS: Key = Key::from_hash(0x1656_67b1_9e37_79fc);
 
 /// Shared by every writer of a table or sequence; exclusive for a change to its definition.
@@ -73,6 +72,12 @@ pub fn computed_entries(table: Key) -> Key {
 /// exclusive for the step after which no such writer may commit.
 pub fn unchecked(table: Key) -> Key {
     within(table, b"unchecked")
+}
+
+/// Shared by an update or a delete of this table that the feed records without the old row; exclusive for a change
+/// to publications after which that row is needed.
+pub fn unidentified(table: Key) -> Key {
+    within(table, b"unidentified")
 }
 
 /// Exclusive for `LOCK TABLE` in `SHARE UPDATE EXCLUSIVE` mode, which lets writers pass, and for stronger locks.

@@ -139,6 +139,7 @@ mod format_tests {
             ("all_rows", keys::all_rows(table)),
             ("all_slots", keys::all_slots()),
             ("PUBLICATIONS", keys::PUBLICATIONS),
+            ("unidentified", keys::unidentified(table)),
         ];
         interlock_golden::values("keys", keys.map(|(name, key)| (name, key.bits().to_be_bytes())));
     }

@@ -78,7 +78,8 @@ pub enum Report<'a> {
     DeferredChecks,
     /// The transaction has read slots, which have yet to move. This replaces any earlier such report.
     /// If there is a `socket`, the backend waits there until the gateway keeps the slots for it.
-    SlotsRead { reads: Vec<SlotRead>, socket: Option<&'a str> },
+    /// A client that takes no data for `patience_ms` loses them, unless that is 0.
+    SlotsRead { reads: Vec<SlotRead>, patience_ms: u32, socket: Option<&'a str> },
 }
 
 /// A slot that a client has read by SQL.

@@ -13,10 +13,12 @@ use postgres_protocol::escape::escape_literal;
 use tokio::time::error::Elapsed;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::config::LoadBalanceHosts;
+use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::connect::{CONNECT_TIME_MAX, Server};
 use crate::definitions::Alike;
+use crate::stray_writes::DISARM;
 
 /// A member that takes longer over a step is left for another, which gets twice as long.
 const STEP_TIME_MAX: Duration = Duration::from_secs(20);
@@ -27,6 +29,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const SETTINGS: &str = "SET session_replication_role = replica; SET interlock.optimistic = on;
     SET default_transaction_isolation = 'repeatable read';
     SET interlock.consistency = synchronized; SET interlock_move.is_mover = on";
+
+const DROP: &str = "DROP SCHEMA IF EXISTS interlock_move CASCADE";
 
 const CREATE: &str = "
     CREATE SCHEMA interlock_move;
@@ -191,7 +195,7 @@ impl Destination {
         let client = self.server.connect().await?;
         client.batch_execute(&self.settings).await?;
         if !self.has_taken_over && !has_begun(&client).await? {
-            client.batch_execute(CREATE).await?;
+            client.batch_execute(&format!("{DROP}; {CREATE}")).await?;
         }
         let sql = "UPDATE interlock_move.progress SET run = $1, connections = connections + 1
                    WHERE run = $1 OR NOT $2 RETURNING *";
@@ -316,8 +320,20 @@ impl Destination {
     }
 
     pub async fn forget(&mut self) -> Result<()> {
-        let sql = "DROP SCHEMA IF EXISTS interlock_move CASCADE";
-        self.repeatably(async |client| Ok(client.batch_execute(sql).await?)).await
+        let drop = format!("SET LOCAL lock_timeout = '2s'; {DROP}");
+        let dropped = self.repeatably(async |client| Ok(client.batch_execute(&drop).await?)).await;
+        let code = dropped
+            .as_ref()
+            .err()
+            .and_then(|it| it.downcast_ref::<tokio_postgres::Error>()?.code());
+        if code != Some(&SqlState::LOCK_NOT_AVAILABLE) {
+            return dropped;
+        }
+        self.repeatably(async |client| Ok(client.batch_execute(DISARM).await?)).await?;
+        println!(
+            "An open transaction in the group keeps idle triggers on its tables. Later, run: {DROP}"
+        );
+        Ok(())
     }
 }
 

@@ -34,16 +34,22 @@ const FAMILIES: &str = "
         UNION SELECT name, inhrelid FROM below JOIN pg_inherits ON inhparent = id),
     family(name, id) AS (
         TABLE below UNION SELECT name, inhparent FROM family JOIN pg_inherits ON inhrelid = id),
+    -- A trigger carries this, since no event trigger fires for a session in the role of a replica.
+    form(id, form) AS (
+        SELECT DISTINCT id, md5(concat(id::regclass,
+            ARRAY(SELECT (attnum, attname) FROM pg_attribute WHERE attrelid = id AND NOT attisdropped ORDER BY attnum),
+            ARRAY(SELECT inhrelid::regclass::text FROM pg_inherits WHERE inhparent = id ORDER BY 1))) FROM family),
     watched AS (
-        SELECT tgrelid FROM pg_trigger WHERE tgfoid = to_regproc('interlock_move.note_write') AND tgenabled = 'A')";
+        SELECT id FROM pg_trigger JOIN form ON (tgrelid, left(encode(tgargs, 'escape'), 32)) = (id, form)
+        WHERE tgfoid = to_regproc('interlock_move.note_write') AND tgenabled = 'A')";
 
 const UNWATCHED: &str = "
     SELECT DISTINCT format(
         'CREATE OR REPLACE TRIGGER interlock_move AFTER INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s
          WHEN (current_setting(''interlock_move.is_mover'', true) IS DISTINCT FROM ''on'')
-         EXECUTE FUNCTION interlock_move.note_write();
-         ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER interlock_move', id::regclass)
-    FROM family WHERE id NOT IN (TABLE watched)";
+         EXECUTE FUNCTION interlock_move.note_write(%L);
+         ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER interlock_move', id::regclass, form)
+    FROM form WHERE id NOT IN (TABLE watched)";
 
 const UNTOUCHED: &str = "
     SELECT name FROM family GROUP BY name HAVING bool_and(
@@ -78,3 +84,9 @@ pub async fn untouched(tables: &[Table], destination: &mut Destination) -> Resul
         false => Ok(Vec::new()),
     }
 }
+
+/// Ends the move in the group, but leaves the triggers, which do nothing from then on. It waits for no reader of their tables.
+pub const DISARM: &str = "
+    DROP TABLE IF EXISTS interlock_move.progress, interlock_move.tables, interlock_move.checks, interlock_move.alike;
+    DROP FUNCTION IF EXISTS interlock_move.note_schema_change CASCADE;
+    CREATE OR REPLACE FUNCTION interlock_move.note_write() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'";

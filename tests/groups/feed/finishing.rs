@@ -65,6 +65,7 @@ fn whatever_changes_the_groups_rows_after_the_comparison_is_noticed() {
          CREATE TABLE d AS TABLE a; CREATE TABLE e AS TABLE a; CREATE TABLE f AS TABLE a;
          CREATE TABLE trip (n int) PARTITION BY LIST (n); CREATE TABLE g PARTITION OF trip DEFAULT;
          CREATE TABLE parent (n int); CREATE TABLE h () INHERITS (parent); CREATE TABLE i AS TABLE a;
+         CREATE TABLE j AS TABLE a;
          INSERT INTO g TABLE a; INSERT INTO h TABLE a",
         &["--compare"],
     );
@@ -78,6 +79,7 @@ fn whatever_changes_the_groups_rows_after_the_comparison_is_noticed() {
         ("f", "MERGE INTO f USING (SELECT) _ ON true WHEN MATCHED THEN DELETE"),
         ("g", "DELETE FROM trip"),
         ("h", "UPDATE parent SET n = 2"),
+        ("j", "SET LOCAL session_replication_role = replica; ALTER TABLE j DROP n, ADD n int"),
         ("i", "DROP TABLE i; CREATE TABLE i (n int)"),
     ];
     // A drop has every table compared, so it comes last, and each is looked for at once.
@@ -186,5 +188,19 @@ fn partitions_with_a_foreign_key_are_emptied_and_a_childs_own_check_is_set_aside
     );
     moving.old.run("TRUNCATE booking, train");
     moving.finish().succeeds();
+    moving.assert_complete();
+}
+
+#[test]
+fn a_reader_in_the_group_does_not_hold_up_the_end() {
+    let moving = following(BOOKINGS, &["--compare"]);
+    let (reader, root) = (moving.group.superuser(1), moving.group.superuser(1));
+    reader.run("BEGIN; TABLE booking");
+    let said = moving.finish().succeeds();
+    assert!(said.contains("The move is complete"), "{said}");
+    root.run("INSERT INTO booking VALUES (7); DELETE FROM booking WHERE id = 7");
+    moving.finish().fails_with("no move is under way");
+    reader.run("COMMIT");
+    root.run(said.lines().find_map(|it| it.split_once("Later, run: ")).unwrap().1);
     moving.assert_complete();
 }

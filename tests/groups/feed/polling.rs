@@ -42,6 +42,8 @@ fn a_transaction_that_fails_leaves_its_changes_in_the_slot_and_any_other_takes_t
         (&["BEGIN", &read, "ROLLBACK"], true),
         (&[&format!("{read}; {fail}")], false),
         (&["BEGIN", &read, write, fail, "COMMIT"], false),
+        (&["BEGIN", &read, write, "ROLLBACK"], false),
+        (&[&format!("DO $$ BEGIN PERFORM FROM {CHANGES}; ROLLBACK; END $$")], false),
         (&["BEGIN", advance, fail, "ROLLBACK"], false),
         (&["BEGIN", "SAVEPOINT s", &read, fail, "ROLLBACK TO s", write, "COMMIT"], false),
     ];
@@ -82,6 +84,28 @@ fn a_client_that_has_read_all_and_leaves_without_a_commit_has_taken_its_changes(
     assert!(client.query(&format!("BEGIN; SELECT data FROM {CHANGES}")).ends_with("Z:T"));
     drop(client);
     assert_eq!(bookings_left(&group.superuser(2)), [""; 0]);
+}
+
+#[test]
+fn a_client_that_leaves_without_committing_what_it_has_written_leaves_its_changes() {
+    let group = group_with_slot(2);
+    group.run("INSERT INTO booking VALUES (1)");
+    let mut client = Raw::connect(&group.superuser_url(1));
+    let count = format!("BEGIN; UPDATE total SET sold = (SELECT count(*) FROM {CHANGES})");
+    assert!(client.query(&count).ends_with("Z:T"));
+    drop(client);
+    assert_eq!(bookings_left(&group.superuser(2)), [insert_of(1)]);
+}
+
+#[test]
+fn a_client_that_takes_no_more_data_loses_its_slot_and_no_change() {
+    let group = group_with_slot(2);
+    group.run("INSERT INTO booking SELECT generate_series(1, 30), repeat('x', 1 << 20)");
+    let mut stalled = Raw::connect(&group.superuser_url(1));
+    stalled.query("SET wal_sender_timeout = '1s'");
+    stalled.send(&[query(&format!("SELECT data FROM {CHANGES}"))]);
+    while stalled.message().unwrap().0 != b'D' {}
+    assert_eq!(bookings_left(&group.superuser(2)).len(), 30);
 }
 
 #[test]
@@ -160,4 +184,19 @@ fn a_consumer_whose_member_never_hears_that_the_slot_has_moved_skips_nothing() {
     group.wait_online(&[2, 3]);
     let got = [polling.wait().unwrap_or_default(), bookings_left(&other)].concat();
     assert_eq!(got, [insert_of(1)]);
+}
+
+/// The rows fit in the member's buffers, and not in the client's. So the transaction ends, and they have not arrived.
+#[test]
+fn a_consumer_that_also_locks_a_row_skips_nothing_that_has_not_reached_it() {
+    let group = group_with_slot(3);
+    group.run("INSERT INTO booking SELECT generate_series(1, 30), repeat('x', 10000)");
+    let mut consumer = Raw::connect(&group.superuser_url(1));
+    consumer.send(&[query(&format!("SELECT FROM total FOR UPDATE; SELECT data FROM {CHANGES}"))]);
+    let other = group.superuser(2);
+    consumer.socket().peek(&mut [0]).unwrap();
+    wait_until("the row is locked no longer", || other.run("TABLE interlock.locks").is_empty());
+    group.kill(1);
+    group.wait_online(&[2, 3]);
+    assert_eq!(bookings_left(&other).len(), 30);
 }

@@ -96,12 +96,17 @@ fn a_row_that_cannot_be_sent_stops_only_those_who_would_get_it() {
 fn a_delete_without_its_old_row_does_not_commit_into_a_publication_that_has_come_since() {
     let group = Group::start(2);
     let root = publish(&group);
-    root.run("CREATE TABLE hold AS SELECT 1 AS seat; CREATE TABLE note AS TABLE hold");
+    root.run("CREATE TABLE hold AS SELECT generate_series(1, 2) AS seat; CREATE TABLE note AS TABLE hold");
     let (published, other) = (group.superuser(2), group.superuser(2));
-    published.run("BEGIN; DELETE FROM hold");
-    other.run("BEGIN; DELETE FROM note");
+    published.run("BEGIN; DELETE FROM hold WHERE seat = 1");
+    // A message has the writes before it encoded at once.
+    let tell = "SELECT pg_logical_emit_message(true, 'told', '')";
+    let early = group.superuser(2);
+    early.run(&format!("BEGIN; DELETE FROM hold WHERE seat = 2; {tell}"));
+    other.run(&format!("BEGIN; DELETE FROM note; {tell}"));
     root.run("CREATE PUBLICATION holds FOR TABLE hold");
     assert_eq!(group.superuser(2).number("SELECT count(*) FROM pg_publication"), 2);
     published.fails("COMMIT", "55000");
+    early.fails("COMMIT", "40001");
     other.run("COMMIT");
 }

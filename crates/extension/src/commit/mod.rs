@@ -19,8 +19,8 @@ use crate::{schema, sequences, session};
 
 /// Commits the client's transaction, and returns whether it was handed off.
 /// The caller must then [roll it back](hand_off::roll_back).
-/// `move_slots` is told beforehand whether it will be.
-pub fn run(move_slots: fn(bool)) -> bool {
+/// `tell_feed` is told beforehand whether it will be.
+pub fn run(tell_feed: fn(bool)) -> bool {
     advisory::on_commit_begun();
     // First what rules a commit out, before any more locks are taken for it.
     transaction::caught_conflicts::check();
@@ -31,7 +31,7 @@ pub fn run(move_slots: fn(bool)) -> bool {
     schema::claims::weak_locks::claim();
     session::before_commit();
     let is_needed = hand_off::is_needed();
-    move_slots(is_needed);
+    tell_feed(is_needed);
     if !is_needed {
         transaction::read_committed::release_snapshot();
         session::before_local_commit();

@@ -21,6 +21,12 @@ use pgrx::PgRelation;
 use crate::pg::catalog;
 use crate::pg::error::fail_with;
 
+/// Adds what the feed needs to a client's commit.
+pub fn before_commit(is_handed_off: bool) {
+    publications::before_commit();
+    taken::before_commit(is_handed_off);
+}
+
 fn open_own(relation: &str, lock: u32) -> PgRelation {
     catalog::open_named(&Name { schema: "interlock".into(), relation: relation.into() }, lock)
 }

@@ -1,10 +1,11 @@
-//! Keeps changes to publications apart from the jobs that the feed records.
+//! Keeps changes to publications apart from the jobs that the feed records, and from writes that lack their old rows.
 
 use interlock_changes::keys;
 use interlock_writeset::{Claim, Position};
 use pgrx::pg_sys::{self, Oid};
 
 use crate::capture::transaction;
+use crate::pg::catalog;
 use crate::pg::settings::is_client;
 
 const CATALOG: Oid = Oid::from_u32(6104);
@@ -27,5 +28,27 @@ fn claim() {
     if is_client() {
         let claim = Claim::exclusive(keys::PUBLICATIONS);
         transaction::claim_from(Position::FUTURE_RESERVED, claim, "pg_publication");
+    }
+}
+
+/// Beats the updates and deletes in flight on each published table that has no replica identity.
+pub fn before_commit() {
+    let sql = c"
+        WITH RECURSIVE published(id) AS (
+            SELECT c.oid FROM pg_publication p, pg_class c
+            WHERE (pubupdate OR pubdelete) AND (puballtables
+                OR (p.oid, c.oid) IN (SELECT prpubid, prrelid FROM pg_publication_rel)
+                OR (p.oid, relnamespace) IN (SELECT pnpubid, pnnspid FROM pg_publication_namespace))
+            UNION SELECT inhrelid FROM published JOIN pg_inherits ON inhparent = id
+                JOIN pg_class c ON c.oid = inhrelid AND relispartition)
+        SELECT id FROM published JOIN pg_class c ON c.oid = id
+        WHERE relkind = 'r' AND relreplident <> 'f' AND NOT EXISTS (
+            SELECT FROM pg_index WHERE indrelid = id AND indimmediate
+              AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END)";
+    if transaction::overturns(keys::PUBLICATIONS) {
+        for name in catalog::replicated(catalog::query_oids(sql, &[])).iter().map(|it| it.name()) {
+            let claim = Claim::exclusive(keys::unidentified(name.key()));
+            transaction::claim_from(Position::FUTURE, claim, &name.relation);
+        }
     }
 }

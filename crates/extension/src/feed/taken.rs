@@ -23,6 +23,7 @@ struct Taken {
     calls: Vec<(SubTransactionId, Position)>,
     /// Some call has returned changes, which may still be on their way to the client.
     has_rows: bool,
+    has_rolled_back: bool,
 }
 
 impl Taken {
@@ -57,7 +58,13 @@ pub fn note(name: &str, holder: Holder, position: Position, has_rows: bool) {
     }
     TAKEN.with(|all| {
         let at = all.iter().position(|it| it.name == name).unwrap_or_else(|| {
-            all.push(Taken { name: name.into(), holder, calls: Vec::new(), has_rows });
+            all.push(Taken {
+                name: name.into(),
+                holder,
+                calls: Vec::new(),
+                has_rows,
+                has_rolled_back: false,
+            });
             all.len() - 1
         });
         // SAFETY: it only reads the transaction's state.
@@ -68,7 +75,7 @@ pub fn note(name: &str, holder: Holder, position: Position, has_rows: bool) {
     });
     // The holder's lock ends with the transaction, so the gateway must vouch for it before then.
     let socket = VerdictSocket::bind_for_question();
-    link::report(&Report::SlotsRead { reads: reads(), socket: Some(socket.path()) });
+    report(reads(), Some(socket.path()));
     socket.wait();
 }
 
@@ -78,7 +85,12 @@ pub fn forget(name: &str) {
 }
 
 pub fn on_savepoint_rollback(savepoint: SubTransactionId) {
-    TAKEN.with(|all| all.iter_mut().for_each(|it| it.calls.retain(|call| call.0 < savepoint)));
+    TAKEN.with(|all| {
+        for it in all {
+            it.has_rolled_back |= it.calls.iter().any(|call| call.0 >= savepoint);
+            it.calls.retain(|call| call.0 < savepoint);
+        }
+    });
 }
 
 fn reads() -> Vec<SlotRead> {
@@ -96,18 +108,34 @@ pub fn before_commit(is_handed_off: bool) {
     if all.is_empty() {
         return;
     }
-    // SAFETY: a transaction is running.
-    let has_written = is_handed_off
-        && unsafe { pg_sys::GetTopTransactionIdIfAny() } != pg_sys::InvalidTransactionId;
+    let has_written = is_handed_off && transaction::has_writes();
     let awaits_delivery =
         !has_written && all.iter().any(|it| it.has_rows) && statement::is_last_before_ready();
     let reads = if awaits_delivery { reads() } else { Vec::new() };
-    link::report(&Report::SlotsRead { reads, socket: None });
+    report(reads, None);
     match (awaits_delivery, is_handed_off) {
         (true, _) => {}
         (false, true) => all.iter().for_each(add_to_write_set),
         (false, false) => all.iter().for_each(|it| slots::confirm(&it.name, it.reached(), true)),
     }
+    // The rollback after a hand-off is not the client's.
+    TAKEN.set(Vec::new());
+}
+
+/// A mere reader's slots move at its `ROLLBACK`, as on PostgreSQL. They stay if what it made of the changes is undone.
+pub fn at_abort() {
+    let is_undone = |it: &Taken| {
+        it.has_rolled_back || transaction::has_writes() || statement::is_in_procedure()
+    };
+    if TAKEN.with(|all| all.iter().any(is_undone)) {
+        report(Vec::new(), None);
+    }
+}
+
+fn report(reads: Vec<SlotRead>, socket: Option<&str>) {
+    // SAFETY: a plain global.
+    let patience_ms = unsafe { pg_sys::wal_sender_timeout }.cast_unsigned();
+    link::report(&Report::SlotsRead { reads, patience_ms, socket });
 }
 
 fn add_to_write_set(taken: &Taken) {

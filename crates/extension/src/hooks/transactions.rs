@@ -66,8 +66,7 @@ hook!(
             session::notify::queue_as_sender();
         }
         #[lane(instead = false)]
-        let is_handed_off =
-            is_committing && is_client() && commit::run(crate::feed::taken::before_commit);
+        let is_handed_off = is_committing && is_client() && commit::run(crate::feed::before_commit);
         if is_committing && !is_handed_off {
             if !is_client() && is_background() {
                 #[lane(skips = NotAdmitted)]
@@ -121,6 +120,8 @@ hook!(
 
 hook!(
     unsafe fn at_abort() {
+        #[lane(skips = NotAdmitted)]
+        crate::feed::taken::at_abort();
         #[lane(skips = NoState)]
         position::at_abort();
         #[lane(skips = NoState)]

@@ -113,24 +113,25 @@ fn check_identities(runs: &[(Oid, Run)]) {
     for (table, command) in writes {
         let checked_at = position::visible();
         // SAFETY: the transaction still holds the table.
-        let has_identity = unsafe {
+        unsafe {
             pg_sys::AcceptInvalidationMessages();
             let relation = pg_sys::relation_open(table, pg_sys::NoLock as _);
+            let class = &*(*relation).rd_rel;
             if last_change::of_schema() > position::of_transaction() {
+                // An update that moves a row out of a partition is a delete there.
+                let command =
+                    if class.relispartition { pg_sys::CmdType::CMD_UPDATE } else { command };
                 pg_sys::CheckCmdReplicaIdentity(relation, command);
             }
-            let has_identity = (*(*relation).rd_rel).relreplident as u8
-                == pg_sys::REPLICA_IDENTITY_FULL
-                || pg_sys::RelationGetReplicaIndex(relation) != Oid::INVALID;
+            if class.relreplident as u8 != pg_sys::REPLICA_IDENTITY_FULL
+                && pg_sys::RelationGetReplicaIndex(relation) == Oid::INVALID
+            {
+                let table = Table::of(relation);
+                let claim =
+                    Claim::shared(keys::unidentified(keys::table(&table.schema, &table.name)));
+                transaction::claim_from(checked_at, claim, &table.name);
+            }
             pg_sys::relation_close(relation, pg_sys::NoLock as _);
-            has_identity
-        };
-        if !has_identity {
-            transaction::claim_from(
-                checked_at,
-                Claim::shared(keys::PUBLICATIONS),
-                "pg_publication",
-            );
         }
     }
 }

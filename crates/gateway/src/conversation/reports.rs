@@ -89,7 +89,9 @@ impl Conversation {
                     handed_off.is_canceled = true;
                 }
             }
-            Report::SlotsRead { reads, socket } => self.on_slots_read(reads, socket),
+            Report::SlotsRead { reads, patience_ms, socket } => {
+                self.on_slots_read(reads, patience_ms, socket);
+            }
             Report::Blocked { .. } | Report::Committed => {}
         }
         Ok(())

@@ -1,6 +1,8 @@
 //! The slots that a transaction has read by SQL. They move once it has ended without an error, and its
 //! client has the rows. `crates/feed/README.md` has the argument.
 
+use std::time::Duration;
+
 use interlock_link::{SlotRead, Waiter};
 
 use super::in_place::Wakeup;
@@ -10,6 +12,7 @@ use super::{Conversation, Phase};
 pub(super) struct SlotsRead {
     /// The holders' tokens that the shell has yet to take.
     new_tokens: Vec<u64>,
+    patience: Duration,
     /// Encoded write sets.
     advances: Vec<Vec<u8>>,
     /// The transaction has ended, and its last reply is on its way.
@@ -17,9 +20,15 @@ pub(super) struct SlotsRead {
 }
 
 impl Conversation {
-    pub(super) fn on_slots_read(&mut self, reads: Vec<SlotRead>, socket: Option<&str>) {
+    pub(super) fn on_slots_read(
+        &mut self,
+        reads: Vec<SlotRead>,
+        patience_ms: u32,
+        socket: Option<&str>,
+    ) {
         let is_serving = self.is_serving();
         let slots = self.slots.get_or_insert_default();
+        slots.patience = Duration::from_millis(patience_ms.into());
         slots.new_tokens.extend(reads.iter().map(|it| it.token));
         slots.advances = reads.into_iter().filter(|_| is_serving).map(|it| it.advance).collect();
         if let Some(socket) = socket {
@@ -48,14 +57,14 @@ impl Conversation {
         })
     }
 
-    /// Whether the slots must wait until the client's side has all that was written to it.
-    pub fn awaits_delivery(&self) -> bool {
-        self.slots.as_ref().is_some_and(|it| it.is_answered)
+    /// Whether any further byte for the client would hide that it has all its rows.
+    pub(super) fn awaits_delivery(&self) -> bool {
+        self.slots.is_some() && (self.expected.is_empty() || !self.is_serving())
     }
 
-    /// The tokens of new holders, or nothing if no slot need be kept any more.
-    pub fn take_slot_tokens(&mut self) -> Option<Vec<u64>> {
-        self.slots.as_mut().map(|it| std::mem::take(&mut it.new_tokens))
+    /// The tokens of new holders and how long their client may take no data, unless no slot need be kept any more.
+    pub fn take_slot_tokens(&mut self) -> Option<(Vec<u64>, Duration)> {
+        self.slots.as_mut().map(|it| (std::mem::take(&mut it.new_tokens), it.patience))
     }
 
     pub fn slot_advances(&self) -> Vec<Vec<u8>> {

@@ -720,10 +720,14 @@ impl<'a> Client<'a> {
         !self.reading
     }
 
+    pub(super) fn socket(&self) -> Option<&tokio::net::TcpStream> {
+        self.stream.as_ref().and_then(|it| it.socket())
+    }
+
     /// How far all that its conversation has shown has got.
     pub(super) fn delivery(&mut self) -> Delivery {
         let is_written = self.conversation.for_client().writable().is_empty() && !self.unflushed;
-        match self.stream.as_ref().and_then(|it| it.socket()) {
+        match self.socket() {
             _ if !self.writing => Delivery::Failed,
             _ if !is_written => Delivery::UnderWay,
             socket => socket.map_or(Delivery::Done, Delivery::on),

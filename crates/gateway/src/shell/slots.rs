@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
+use socket2::SockRef;
 use tokio::net::TcpStream;
 
 use super::client::Client;
@@ -69,8 +70,23 @@ impl Client<'_> {
     pub(super) fn keep_slots(&mut self) {
         let all = &self.seat.home.shared.kept_slots;
         match self.conversation.take_slot_tokens() {
-            Some(tokens) => self.slots.extend(tokens.into_iter().filter_map(|it| all.keep(it))),
-            None => self.slots.clear(),
+            Some((tokens, patience)) if !tokens.is_empty() => {
+                self.slots.extend(tokens.into_iter().filter_map(|it| all.keep(it)));
+                self.set_patience(Some(patience));
+            }
+            None if !self.slots.is_empty() => {
+                self.slots.clear();
+                self.set_patience(None);
+            }
+            _ => {}
+        }
+    }
+
+    /// Otherwise the kernel would try a machine that has vanished for a quarter of an hour.
+    fn set_patience(&self, patience: Option<Duration>) {
+        if let Some(socket) = self.socket() {
+            // It fails only for a connection that has ended.
+            let _ = SockRef::from(socket).set_tcp_user_timeout(patience);
         }
     }
 
@@ -88,7 +104,7 @@ impl Client<'_> {
 
     async fn await_delivery(&mut self) -> bool {
         let mut period = POLL_PERIOD_MIN;
-        while self.conversation.awaits_delivery() {
+        loop {
             match self.delivery() {
                 Delivery::UnderWay => {}
                 end => return end == Delivery::Done,
@@ -98,6 +114,5 @@ impl Client<'_> {
             }
             period = POLL_PERIOD_MAX.min(2 * period);
         }
-        true
     }
 }

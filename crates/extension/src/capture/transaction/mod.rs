@@ -255,6 +255,11 @@ pub fn show_new_versions(table: pg_sys::Oid, role: u32, check: impl FnOnce(Vec<P
     with(|it| it.shown.insert(key, end));
 }
 
+/// Whether it has written a row or changed the schema, and not only locked something.
+pub fn has_writes() -> bool {
+    with(|it| !it.write_counts.is_empty() || it.changed_schema)
+}
+
 /// Whether the transaction has anything that must be certified.
 pub fn has_changes() -> bool {
     with(|it| {
