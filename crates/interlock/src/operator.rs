@@ -398,6 +398,12 @@ impl Recover {
         let survivors: Vec<_> = self.survivors.into_iter().map(MemberId).collect();
         let (config, count) = (self.file.load_as_owner()?, self.skip_values);
         let Recovery { last, expelled } = setup::recover(&config, &survivors, count)?;
+        if expelled.is_empty() {
+            println!(
+                "This member takes writes again, until it meets the site that has replaced it."
+            );
+            return Ok(());
+        }
         let expelled: Vec<_> = expelled.iter().map(MemberId::to_string).collect();
         println!("Expelled from the group: {}. Never start those again.", expelled.join(", "));
         println!("This member's log ends at entry {last}. Whatever was committed past the end");

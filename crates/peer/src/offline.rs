@@ -97,6 +97,12 @@ pub fn force_recover(
     if let Some(unknown) = survivors.iter().find(|id| !membership.addresses.contains_key(id)) {
         return invalid(format!("member {unknown} is not in the group that this log knows"));
     }
+    // Voters that another site has replaced need no order if all are left, but must forget that they were.
+    let is_expelled = read_expulsion(&disk).map_err(LogError::Io)? > Some(membership.recoveries);
+    if is_expelled && membership.voters.is_subset(&survivors) {
+        disk.remove(EXPELLED).and_then(|()| disk.sync()).map_err(LogError::Io)?;
+        return Ok(Recovery { last: outline.last(), expelled: Vec::new() });
+    }
     if survivors.is_empty() || membership.voters.is_subset(&survivors) {
         return invalid("the survivors must be some of the members, but not all voters".into());
     }

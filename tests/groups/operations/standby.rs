@@ -255,3 +255,30 @@ fn a_member_without_a_quorum_stops_no_other() {
     let has_stopped = || group.status(1).reason.is_some_and(|it| it.contains("gone on without"));
     wait_until("the old site has stopped", has_stopped);
 }
+
+#[test]
+fn an_old_site_that_has_crashed_and_met_the_new_one_is_ejected_with_its_last_commit() {
+    for voters in [1, 3] {
+        let group = sites(voters, 1);
+        let (old, new) = (Vec::from_iter(1..=voters), voters + 1);
+        group.partition(&old);
+        group.wait_for_state(new, State::Minority);
+        group.session(1).run("INSERT INTO seat VALUES (2, 'lost')");
+        old.iter().for_each(|&id| group.kill(id));
+        take_over(&group, new, &new.to_string()).succeeds();
+        group.wait_online(&[new]);
+        group.heal();
+        group.restart(1);
+        wait_until("it has met the new site", || group.log(1).contains("gone on without"));
+        group.stop(1);
+
+        group.stop(new);
+        group.operate(1, &["recover", "--survivors", "1", "--accept-loss"]).succeeds();
+        group.restart(1);
+        group.wait_online(&[1]);
+        group.stop(1);
+        group.operate(1, &["eject"]).succeeds();
+        let (_plain, session) = super::eject::serve(&group, &group.data_dir(1).join("pg"));
+        assert_eq!(session.value("SELECT buyer FROM seat WHERE id = 2"), "lost");
+    }
+}
