@@ -362,3 +362,19 @@ fn a_database_without_plpgsql_is_ejected_and_stays_without() {
     assert_same(&catalogs(&session), &catalogs(&control));
     assert_works(&session);
 }
+
+#[test]
+fn an_ejected_database_that_has_kept_our_role_founds_a_group_again() {
+    let group = Group::start(1);
+    // With that name taken, the role that initdb made keeps its own.
+    group.superuser(1).run("CREATE ROLE postgres");
+    group.run("CREATE TABLE booking AS SELECT 7");
+    let backup = backup_of(&group, "backup");
+    let said = interlock(&["eject", backup.to_str().unwrap()]).succeeds();
+    assert!(said.contains("interlock_system stays"), "{said}");
+    let mut machine = Machine::bare();
+    machine.init(&["--from", backup.to_str().unwrap()]).succeeds();
+    machine.start();
+    let session = machine.session(&super::archive::password_of(&group));
+    assert_eq!(session.number("INSERT INTO booking TABLE booking RETURNING *"), 7);
+}

@@ -190,6 +190,14 @@ pub(super) fn adopt(
         run(&locking_sql(is_on))?;
     }
     findings.extend(carry_settings(settings, run)?);
+    // An ejected database has that role still, if `initdb` made it.
+    let has_role = format.is_none()
+        && !run(&format!("SELECT 1 WHERE 10::regrole::text = '{SYSTEM_ROLE}'"))?.is_empty();
+    if has_role {
+        let rights =
+            "LOGIN SUPERUSER REPLICATION PASSWORD NULL VALID UNTIL 'infinity' CONNECTION LIMIT -1";
+        run(&format!("ALTER ROLE {SYSTEM_ROLE} {rights}; ALTER ROLE {SYSTEM_ROLE} RESET ALL"))?;
+    }
     let superuser = ensure_superuser(run)?;
     let is_locking = !run(IS_LOCKING)?.is_empty();
     if run("SHOW wal_segment_size")? != ["16MB"] {
@@ -200,7 +208,8 @@ pub(super) fn adopt(
     }
     if format.is_none() {
         let role = format!("CREATE ROLE {SYSTEM_ROLE} LOGIN SUPERUSER REPLICATION;\n\n");
-        run(&[LOWER_OIDS, &role, EXTENSION_SQL, RESTORE_OIDS].concat())?;
+        let role = if has_role { "" } else { &role };
+        run(&[LOWER_OIDS, role, EXTENSION_SQL, RESTORE_OIDS].concat())?;
         run(&locales::adoption())?;
         survey(&REFUSALS.replace(":is_import", "true"))?;
         survey(REPLACED)?;
