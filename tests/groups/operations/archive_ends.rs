@@ -180,6 +180,30 @@ fn wal_waits_while_the_repository_is_an_empty_mount_point_but_follows_one_that_h
     assert_ne!(backed_up(&group, 1), stanza);
 }
 
+#[test]
+fn damage_at_the_end_of_a_stanza_keeps_no_earlier_position_from_being_restored() {
+    let repository = Repository::new();
+    let group = group_without_flushes(&repository);
+    let stanza = status(&group, 1).stanza.unwrap();
+    group.run(LAST_SALE);
+    group.run(BOOK);
+    let position = group.session(1).value("SELECT interlock.position()");
+    for _ in 0..16 {
+        close_segment(&group);
+        group.run(BOOK);
+    }
+    let last = close_segment(&group);
+    group.run(BOOK);
+    group.stop(1);
+    let wal =
+        repository.path().join(format!("archive/{stanza}/{}-1/{}", postgres_major(), &last[..16]));
+    let newest = fs::read_dir(wal).unwrap().map(|it| it.unwrap().path()).max().unwrap();
+    fs::write(newest, "damage").unwrap();
+    repository.init(&Machine::bare(), &[]).fails_with(&stanza);
+    let restored = repository.restore(&group, &["--before-position", &position]);
+    assert!(restored.bookings().contains(&-1));
+}
+
 /// Asserts that a restore and the list of commits follow the history that has only the last sale.
 fn assert_newest_history_counts(repository: &Repository, group: &Group, since: Timestamp) {
     group.run(LAST_SALE);
@@ -203,8 +227,10 @@ fn run_ahead(group: &Group, id: u64) {
 fn after_a_vouch_the_abandoned_history_is_not_restored() {
     let (repository, group) = (Repository::new(), Group::start(3));
     group.run(SCHEMA);
-    repository.archive(&group, 1, |_| {});
+    let abandoned = repository.archive(&group, 1, |_| {});
     let since = Timestamp::now();
+    group.run("CREATE TABLE fare ()");
+    let early = group.session(1).value("SELECT interlock.position()");
     let snapshot = |id| group.dir().join(format!("snapshot-{id}"));
     let restart = |change_disk: &dyn Fn(u64)| {
         group.members().into_iter().for_each(|id| group.stop(id));
@@ -225,6 +251,8 @@ fn after_a_vouch_the_abandoned_history_is_not_restored() {
     group.wait_online(&[1, 2, 3]);
     backed_up(&group, 1);
     assert_newest_history_counts(&repository, &group, since);
+    let refusal = repository.init(&Machine::bare(), &["--before-position", &early]);
+    refusal.fails_with(&format!("give --stanza {abandoned}"));
 }
 
 #[test]
@@ -256,7 +284,33 @@ fn a_restore_is_refused_if_a_stanza_that_cannot_be_read_has_later_commits() {
     for name in ["backup.info", "backup.info.copy"] {
         fs::write(repository.path().join("backup").join(&damaged).join(name), "").unwrap();
     }
-    let refusal = repository.init(&Machine::bare(), &[]);
-    refusal.fails_with(&format!("the stanza {damaged} may have commits after position"));
+    let refusal = format!("the stanza {damaged} may have commits after position");
+    repository.init(&Machine::bare(), &[]).fails_with(&refusal);
+    fs::remove_dir_all(repository.path().join("backup").join(&damaged)).unwrap();
+    repository.init(&Machine::bare(), &[]).fails_with(&refusal);
     assert_eq!(repository.restore(&group, &["--stanza", &sound]).bookings(), BTreeSet::new());
+}
+
+#[test]
+fn a_restore_does_not_guess_between_two_members_that_were_each_recovered() {
+    let (repository, group) = (Repository::new(), Group::start(3));
+    group.run(SCHEMA);
+    let stanzas = [1, 2].map(|id| repository.archive(&group, id, |_| {}));
+    group.members().into_iter().for_each(|id| group.kill(id));
+    let times = [1, 2].map(|id| {
+        group.operate(id, &["recover", "--survivors", &id.to_string(), "--accept-loss"]).succeeds();
+        group.restart(id);
+        group.wait_online(&[id]);
+        group.session(id).run(&format!("INSERT INTO booking VALUES ({id})"));
+        let time = Timestamp::now().to_string();
+        backed_up(&group, id);
+        archived(&group, id);
+        group.stop(id);
+        time
+    });
+    for arguments in [&[][..], &["--before-time", &times[0]]] {
+        repository.init(&Machine::bare(), arguments).fails_with("cannot tell which stanza");
+    }
+    let named = repository.restore(&group, &["--before-time", &times[0], "--stanza", &stanzas[0]]);
+    assert_eq!(named.bookings(), BTreeSet::from([1]));
 }

@@ -115,7 +115,7 @@ impl<'a> Archiver<'a> {
         let wal = self.queue.0.clone();
         let (queued, free) = in_background(move || {
             let sizes = ready.iter().filter_map(|name| wal.join(name).metadata().ok());
-            Ok((sizes.map(|file| file.len()).sum(), member.dir.free_bytes()))
+            Ok((sizes.map(|file| file.len()).sum(), member.dir.free_database_bytes()))
         })
         .await?;
         self.show(|status| status.queued_bytes = queued);

@@ -24,14 +24,15 @@ pub struct Coverage {
 struct Usable<'a> {
     reader: WalReader<'a>,
     first: RecordedCommit,
-    last: RecordedCommit,
+    /// Unknown if damage lies on the way there.
+    last: Option<RecordedCommit>,
 }
 
 /// One group's stanzas.
 struct Survey<'a> {
     /// The newest first.
     histories: Vec<Vec<Usable<'a>>>,
-    unusable: Vec<(&'a StanzaInfo, Error)>,
+    unusable: Vec<(String, Error)>,
 }
 
 impl Archive {
@@ -56,9 +57,9 @@ impl Archive {
     ) -> Result<()> {
         let pgbackrest = PgBackRest::find(&self.pgbackrest_config)?;
         let stanzas = self.stanzas_of_one_group(&pgbackrest)?;
-        let survey = Survey::of(&pgbackrest, &stanzas);
+        let survey = Survey::of(&pgbackrest, &stanzas, false);
         for (stanza, error) in &survey.unusable {
-            tracing::warn!(stanza = %stanza.name, %error, "passing over a stanza");
+            tracing::warn!(%stanza, %error, "passing over a stanza");
         }
         survey.require_one_end()?;
         let mut next = RecoveryTarget::Time(since);
@@ -66,7 +67,9 @@ impl Archive {
             let newer = survey.histories[..age].iter().flatten();
             let superseded_from = newer.map(|it| it.first.position).min();
             for Usable { reader, last, .. } in history {
-                if let Some(position) = superseded_from.filter(|&it| it <= last.position) {
+                if let Some(position) = superseded_from
+                    .filter(|&it| last.as_ref().is_none_or(|last| it <= last.position))
+                {
                     let stanza = &reader.stanza.name;
                     tracing::warn!(%stanza, %position, "a newer history takes this stanza's place");
                 }
@@ -84,13 +87,19 @@ impl Archive {
         Ok(())
     }
 
-    /// The ways to the target in the newest history that has one. The first gets furthest, and has the
+    /// The ways to the target in the newest history. The first gets furthest, and has the
     /// newest backup among its equals.
     pub(crate) fn plans(&self, target: RecoveryTarget, database: &str) -> Result<Vec<RestorePlan>> {
         let pgbackrest = PgBackRest::find(&self.pgbackrest_config)?;
         let stanzas = self.stanzas_of_one_group(&pgbackrest)?;
-        let survey = Survey::of(&pgbackrest, &stanzas);
-        if target == RecoveryTarget::End {
+        let mut survey = Survey::of(&pgbackrest, &stanzas, target == RecoveryTarget::End);
+        let group = group_of(&stanzas[0]).unwrap_or_default();
+        let mut unlisted = pgbackrest.stanzas_with_wal()?;
+        unlisted.retain(|name| name.starts_with(group) && name.starts_with(&self.stanza_prefix));
+        unlisted.retain(|name| stanzas.iter().all(|it| it.name != *name));
+        let lack = |name| (name, Error::Refused("it has no list of backups".into()));
+        survey.unusable.extend(unlisted.into_iter().map(lack));
+        if target == RecoveryTarget::End || survey.histories.len() > 1 {
             survey.require_one_end()?;
         }
         let mut plans = survey.plans(target)?;
@@ -102,8 +111,16 @@ impl Archive {
         }
         plans.sort_by_key(|it| Reverse((it.stop.last_kept.position, it.backup.timestamp.stop)));
         let best = &plans[0];
-        if target == RecoveryTarget::End {
-            survey.require_none_later(&pgbackrest, &best.stop.last_kept)?;
+        let ends = survey.histories[0].iter().filter_map(|it| it.last.as_ref());
+        match (target, ends.max_by_key(|it| it.position)) {
+            (RecoveryTarget::End, _) => {
+                survey.require_none_later(&pgbackrest, &best.stop.last_kept)?
+            }
+            // A newer history that has no backup yet may have used that position again.
+            (RecoveryTarget::Position(_), Some(end)) => {
+                survey.require_none_later(&pgbackrest, end)?
+            }
+            _ => {}
         }
         require_database(&pgbackrest, best, database)?;
         Ok(plans)
@@ -132,12 +149,18 @@ impl Archive {
 }
 
 impl<'a> Survey<'a> {
-    fn of(pgbackrest: &'a PgBackRest, stanzas: &'a [StanzaInfo]) -> Self {
+    /// With `needs_ends`, a stanza is usable only if its last commit can be found.
+    fn of(pgbackrest: &'a PgBackRest, stanzas: &'a [StanzaInfo], needs_ends: bool) -> Self {
         let (mut usable, mut unusable) = (Vec::new(), Vec::new());
+        let open = |stanza| {
+            let reader = WalReader::open(pgbackrest, stanza)?;
+            let (first, last) = (reader.first()?, reader.last());
+            Ok(Usable { reader, first, last: if needs_ends { Some(last?) } else { last.ok() } })
+        };
         for stanza in stanzas {
-            match WalReader::open(pgbackrest, stanza).and_then(|it| Ok((it.span()?, it))) {
-                Ok(((first, last), reader)) => usable.push(Usable { reader, first, last }),
-                Err(error) => unusable.push((stanza, error)),
+            match open(stanza) {
+                Ok(it) => usable.push(it),
+                Err(error) => unusable.push((stanza.name.clone(), error)),
             }
         }
         let mut histories = newest_first(usable, |it| it.reader.stanza.history());
@@ -145,9 +168,22 @@ impl<'a> Survey<'a> {
         Self { histories, unusable }
     }
 
+    /// Refuses unless one history is the newest by its terms and by its times.
     fn require_one_end(&self) -> Result<()> {
+        if let [newest, next, ..] = &self.histories[..]
+            && let [one, other] = [newest, next].map(|it| it[0].reader.stanza)
+            && one.history().zip(other.history()).is_some_and(|(one, other)| !one.may_follow(other))
+        {
+            return Err(Error::Refused(format!(
+                "cannot tell which stanza has the group's history, since {} and {} have each gone on from \
+                 an earlier one; name the one that you want with --stanza",
+                one.name, other.name
+            )));
+        }
         let ends = self.histories.iter().map(|history| {
-            Vec::from_iter(history.iter().map(|it| (&*it.reader.stanza.name, &it.last)))
+            Vec::from_iter(
+                history.iter().filter_map(|it| Some((&*it.reader.stanza.name, it.last.as_ref()?))),
+            )
         });
         require_one_end(&Vec::from_iter(ends))
     }
@@ -155,7 +191,6 @@ impl<'a> Survey<'a> {
     /// Refuses if a stanza that cannot be restored has taken WAL after the commit `last`.
     fn require_none_later(&self, pgbackrest: &PgBackRest, last: &RecordedCommit) -> Result<()> {
         for (stanza, error) in &self.unusable {
-            let stanza = &stanza.name;
             if pgbackrest.last_push(stanza)? >= Some(time_of(last).as_second()) {
                 return Err(Error::Refused(format!(
                     "the stanza {stanza} may have commits after position {}, and cannot be restored: \
@@ -168,24 +203,28 @@ impl<'a> Survey<'a> {
         Ok(())
     }
 
-    /// Returns at least one. An older history serves only for a target before all of the newer ones.
+    /// Returns at least one. Nothing shows where the histories parted, so an older one must be asked for.
     fn plans(&self, target: RecoveryTarget) -> Result<Vec<RestorePlan>> {
-        let reason = |stanza: &StanzaInfo, why: &Error| format!("\n  {}: {why}", stanza.name);
-        let mut reasons = String::from_iter(self.unusable.iter().map(|it| reason(it.0, &it.1)));
-        for history in &self.histories {
+        let reason = |stanza: &str, why: &Error| format!("\n  {stanza}: {why}");
+        let mut reasons = String::from_iter(self.unusable.iter().map(|it| reason(&it.0, &it.1)));
+        for (age, history) in self.histories.iter().enumerate() {
             let mut plans = Vec::new();
             for Usable { reader, .. } in history {
                 match reader.plans(target) {
                     Ok(more) => plans.extend(more),
                     Err(error) if target == RecoveryTarget::End => return Err(error),
-                    Err(error) => reasons += &reason(reader.stanza, &error),
+                    Err(error) => reasons += &reason(&reader.stanza.name, &error),
                 }
+            }
+            if let (1.., [plan, ..]) = (age, &plans[..]) {
+                return Err(Error::Refused(format!(
+                    "only a history that the group has left reaches that target, and it may have commits \
+                     that were given up; to restore it, give --stanza {}",
+                    plan.stanza.name
+                )));
             }
             if !plans.is_empty() {
                 return Ok(plans);
-            }
-            if !history.iter().all(|it| target.omits(&it.first)) {
-                break;
             }
         }
         Err(Error::Refused(format!(

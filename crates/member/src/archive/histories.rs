@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::fmt;
 
+use interlock_peer::TERMS_SKIPPED_AFTER_LOSS;
 use interlock_writeset::{Timeline, codec};
 
 use super::{RecordedCommit, time_of};
@@ -22,6 +23,11 @@ pub struct History {
 }
 
 impl History {
+    /// If not, the two have each gone on from a third, as when both sites were recovered.
+    pub fn may_follow(self, older: Self) -> bool {
+        self.term >= older.term + TERMS_SKIPPED_AFTER_LOSS
+    }
+
     pub fn parse(text: &str) -> Option<Self> {
         let (timeline, term) = text.split_once('-')?;
         let timeline = codec::decode(&hex::decode(timeline).ok()?).ok()?;
@@ -91,6 +97,13 @@ mod tests {
         let names = sorted.iter().map(|it| String::from_iter(it.iter().map(|it| it.0)));
         assert_eq!(Vec::from_iter(names), ["c", "dab"]);
         assert_eq!(History::parse(&all[2].1.unwrap().to_string()), all[2].1);
+    }
+
+    #[test]
+    fn of_two_recoveries_from_one_history_neither_follows_the_other() {
+        let [old, site, rescue] = [7, (1 << 32) + (9 << 20), (1 << 32) + (15 << 20)]
+            .map(|term| History { timeline: Timeline::of_group(term.into()), term });
+        assert!(site.may_follow(old) && rescue.may_follow(old) && !rescue.may_follow(site));
     }
 
     #[test]

@@ -156,6 +156,13 @@ impl PgBackRest {
         Ok(blake3::hash(Vec::from_iter(lines).join("\n").as_bytes()).to_string())
     }
 
+    /// The names of all stanzas that have WAL. `info` leaves out one that has lost its list of backups.
+    pub fn stanzas_with_wal(&self) -> Result<Vec<String>> {
+        let listed =
+            self.reading("repo-ls", None).arg("archive").output().doing("run pgbackrest")?;
+        Ok(outcome(&listed)?.lines().map(str::to_owned).collect())
+    }
+
     /// When a stanza last took a file of WAL, in seconds since 1970 by the repository's clock.
     pub fn last_push(&self, stanza: &str) -> Result<Option<i64>> {
         #[derive(Deserialize)]

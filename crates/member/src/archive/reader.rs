@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use interlock_link::BATCH_RECORD_PREFIX;
-use interlock_writeset::{Position, codec};
+use interlock_writeset::codec;
 use tempfile::TempDir;
 use tokio_postgres::types::PgLsn;
 
@@ -26,6 +26,10 @@ pub struct RestorePlan {
     pub stanza: StanzaInfo,
     pub backup: BackupInfo,
     pub stop: Stop,
+}
+
+fn no_commit() -> Error {
+    Error::Refused("it has no commit after its first backup".into())
 }
 
 fn parse_lsn(text: &str) -> Option<u64> {
@@ -81,15 +85,28 @@ impl<'a> WalReader<'a> {
         bisect(self.range.clone(), target, |segment| self.records(segment))
     }
 
-    /// The first and the last commit that a restore can end with.
-    pub fn span(&self) -> Result<(RecordedCommit, RecordedCommit)> {
-        let first = self.find(RecoveryTarget::Position(Position(0)))?.from.into_iter().next();
-        let first = first.and_then(|mut it| it.record.commits.pop());
-        let last =
-            self.find(RecoveryTarget::End)?.before.and_then(|mut it| it.record.commits.pop());
+    /// The first commit that a restore can end with. It reads no further, so later damage does no harm.
+    pub fn first(&self) -> Result<RecordedCommit> {
+        for segment in self.range.clone() {
+            let record = self.records(segment)?.into_iter().next();
+            if let Some(first) = record.and_then(|mut it| it.record.commits.pop()) {
+                return Ok(first);
+            }
+        }
+        Err(no_commit())
+    }
+
+    /// The last commit that a restore can end with.
+    pub fn last(&self) -> Result<RecordedCommit> {
+        let found = self.find(RecoveryTarget::End);
         // Many stanzas may be open at once.
         self.keep_only(&[])?;
-        first.zip(last).ok_or(Error::Refused("it has no commit after its first backup".into()))
+        found?.before.and_then(|mut it| it.record.commits.pop()).ok_or_else(no_commit)
+    }
+
+    /// Both of those.
+    pub fn span(&self) -> Result<(RecordedCommit, RecordedCommit)> {
+        Ok((self.first()?, self.last()?))
     }
 
     /// Shows `visit` the commits from about the first that `from` omits, until it returns false.
