@@ -118,6 +118,29 @@ fn an_imported_snapshot_reads_no_index_that_was_built_after_it() {
 }
 
 #[test]
+fn a_snapshot_finds_no_table_empty_that_was_filled_and_swapped_in_by_its_schema() {
+    let group = start(1, &[]);
+    let (clerk, owner) = (group.optimistic(1), group.session(1));
+    // No lane takes a block that begins with a mode.
+    for (opening, enters) in [("BEGIN READ WRITE", false), ("BEGIN", true)] {
+        tell(&group, 1, |seat| {
+            owner.run(
+                "DROP SCHEMA IF EXISTS live, next, old CASCADE; CREATE SCHEMA live; CREATE SCHEMA next;
+                 CREATE TABLE live.booking AS SELECT 7 AS seat; CREATE TABLE next.booking (seat int);
+                 CREATE TABLE next.fare AS SELECT 100 AS pence",
+            );
+            let entered = begin(&group, 1, &clerk, opening, &format!("TABLE {seat}"));
+            owner.run("INSERT INTO next.booking TABLE live.booking");
+            owner.run("ALTER SCHEMA live RENAME TO old; ALTER SCHEMA next RENAME TO live");
+            assert_eq!(clerk.value("TABLE live.fare"), "100");
+            clerk.fails("TABLE live.booking", "40001");
+            clerk.run("ROLLBACK");
+            entered == enters
+        });
+    }
+}
+
+#[test]
 fn an_idle_reader_holds_back_no_vacuum_and_still_loses_to_an_earlier_writer() {
     let group = start(1, &[]);
     let (reader, writer, observer) = (group.session(1), group.session(1), group.backdoor(1));

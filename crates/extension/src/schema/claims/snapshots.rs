@@ -207,12 +207,23 @@ fn catch_up(relations: &[Class], seen: Position) {
     let would_lose = |table: Oid| {
         last_change::of_lock(table) > seen && catalog::holds_lock(table, pg_sys::RowExclusiveLock)
     };
-    let must_move = !redefined.is_empty() || relations.iter().any(|it| would_lose(it.0.oid));
+    let has_changed = |class: &Class| last_change::of_rows(class.0.oid) > seen;
+    // A swap of schemas may have given it the name of a table whose rows it has got since.
+    let may_be_swapped = relations.iter().find(|it| {
+        last_change::of_meaning(it.0.relnamespace).min(last_change::of_meaning(it.0.oid)) > seen
+            && has_changed(it)
+            && !snapshot::has_used(it.0.oid)
+    });
+    let must_move = !redefined.is_empty()
+        || may_be_swapped.is_some()
+        || relations.iter().any(|it| would_lose(it.0.oid));
     if (has_new_locks || must_move) && snapshot::advance() {
         forget();
         return table_locks::note_caught_up();
     }
-    let has_changed = |class: &Class| last_change::of_rows(class.0.oid) > seen;
+    if let Some(class) = may_be_swapped {
+        lose_to_change_of(&class.name().relation);
+    }
     for (class, at) in redefined {
         if has_changed(class) {
             lose_to_change_of(&class.name().relation);
