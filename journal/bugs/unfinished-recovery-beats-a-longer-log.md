@@ -18,4 +18,5 @@
 
 **Cost.** A request for votes has one more field.
 
-**Not mended.** Once the first recovery has committed an entry, its history wins. It logs the expulsion a moment later, and from then on a second order cannot name the expelled.
+**What was left** (K211): once the first recovery had committed an entry, its history won. Now [its first entry is its membership](failed-take-over-strikes-later.md), so it either has committed nothing and counts for nothing, or has been carried out.
+In the latter case the operator has accepted the loss of the members that it left out, and the survivors may have sold since. That is [a limit](order-gives-up-commits.md). This is by reading: no script shows K211.
