@@ -19,3 +19,5 @@
 **Tried and failed.** The check of reads alone kept the answers right, but the first client to ask lost its connection, and the script took that for a fault. **Rejected.** A timer alone leaves a tenth of a second for wrong answers. To treat the database as a torn copy would stop a group whose members share one pool, until an operator came.
 
 **Not covered.** Linux reports the error to a descriptor that is opened later only if nobody has had it yet. Whoever has it sets a flag that every read looks at. But a process that opens the file and reads a lost page between those two steps would use it; the member then still fetches the database. The kernel also forgets the error with the file's inode, if nobody holds that: the member holds the 4,096 that were written last. An overlay file system does not pass the question on.
+
+**Independent attack.** On real thin volumes no confirmed row was missing: on one of three members, on a sole one, and on all three at once. By reading, a checkpoint could succeed just after the member had taken the error, and give up the page's WAL. A flush now looks at the flag too; no test forces that order. When all three disks failed, two members copied from the third though each could have recovered its own, so sales waited for a copy.

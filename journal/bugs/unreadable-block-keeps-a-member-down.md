@@ -19,3 +19,5 @@
 **Rejected.** To set the segment aside at any read error would give up commits if all members' volumes failed for a moment.
 
 **Not mended.** A block of PostgreSQL's WAL or tables that cannot be read after a crash still keeps the member down, until it is wiped.
+
+**Independent attack,** by reading: the log's small files have no checksums, so only segments are read this way now. The script could not finish here, since ext4 turned read-only at its ninth failure.

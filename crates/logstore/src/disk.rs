@@ -9,6 +9,7 @@ use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 
 use crate::Volume;
 use crate::bad_blocks::Salvaged;
+use crate::segment::Name;
 
 /// One flat directory. A power cut may undo any change to it made since [`Disk::sync`].
 pub trait Disk: Send + Sync {
@@ -97,7 +98,11 @@ impl Disk for Directory {
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
         let file = OpenOptions::new().read(true).write(true).open(self.path.join(name))?;
-        Ok(Box::new(Salvaged { file, dir: self.path.clone() }))
+        // Only segments have checksums, by which zeros are told from data.
+        match Name::parse(name) {
+            Some(_) => Ok(Box::new(Salvaged { file, dir: self.path.clone() })),
+            None => Ok(Box::new(file)),
+        }
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

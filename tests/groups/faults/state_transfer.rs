@@ -204,16 +204,20 @@ fn an_accepted_copy_stays_so_when_the_last_member_with_a_witness_reboots() {
     let group = Group::start(3);
     group.run("CREATE TABLE booking AS SELECT 1 id");
     group.assert_identical();
+    wait_until("member 3 is trusted", || !group.status(3).suspect);
     group.kill(3);
-    [1, 2].into_iter().for_each(|id| group.cut_power(id));
-    group.members().into_iter().for_each(|id| move_disk_after_a_crash(&group, id));
-    [1, 3].into_iter().for_each(|id| group.restart(id));
+    [1, 2].into_iter().for_each(|id| move_disk_after_a_crash(&group, id));
+    let (database, old) = (group.data_dir(3).join("pg"), group.dir().join("old"));
+    wait_until("its PostgreSQL has ended", || interlock_tests::processes_in(&database) == 0);
+    fs::rename(&database, &old).unwrap();
+    run(Command::new("cp").arg("-a").args([&old, &database])).succeeds();
+    group.members().into_iter().for_each(|id| group.restart(id));
     wait_for_reason(&group, 1, "member 3 has no working database");
     wait_for_reason(&group, 3, "member 1 has no working database");
     group.cut_power(3);
     group.operate(1, &["accept-copy"]).succeeds();
 
-    [2, 3].into_iter().for_each(|id| group.restart(id));
+    group.restart(3);
     group.assert_identical();
     assert_eq!(group.synchronized(3).value("TABLE booking"), "1");
 }

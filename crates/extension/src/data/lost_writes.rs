@@ -44,16 +44,24 @@ pub fn check(file: c_int) {
     let result =
         unsafe { libc::sync_file_range(file, PAST_ANY_END, 1, libc::SYNC_FILE_RANGE_WAIT_BEFORE) };
     note(file, result);
+    end_if_failed();
+}
+
+fn end_if_failed() {
     if HAS_FAILED.get().is_some_and(|it| it.load(SeqCst)) {
         // SAFETY: the postmaster takes this for a crash.
         unsafe { libc::raise(libc::SIGKILL) };
     }
 }
 
+/// It may succeed only because another process has had the error. A checkpoint would then give up the WAL of the lost page.
 extern "C" fn flush(file: c_int) -> c_int {
     // SAFETY: it touches no memory.
     let result = unsafe { libc::fsync(file) };
     note(file, result);
+    if result == 0 {
+        end_if_failed();
+    }
     result
 }
 
