@@ -25,7 +25,6 @@ Worst first, as in the README's [known issues](../../README.md#known-issues), wh
 - [One member's numbers pass for the group's](local-numbers-pass-for-the-groups.md)
 - [A later statement can miss a name that has just been created](later-statement-misses-a-new-name.md)
 - [Unnamed cursors are numbered by the backend](cursors-are-numbered-by-the-backend.md)
-- [A withdrawn password reads on a member that is cut off](withdrawn-password-reads.md)
 
 ### Outages
 

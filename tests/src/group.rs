@@ -38,12 +38,18 @@ thread_local! {
     /// The mode of this test's groups, unless they name one.
     static UNNAMED_MODE: Cell<Mode> = const { Cell::new(Mode::Default) };
     static IS_UNTIMED: Cell<bool> = const { Cell::new(false) };
+    static HAS_CHECKED_LOGINS: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Has the groups that this test starts make no checkpoint by the clock for five minutes. It is for
 /// a test that stages its damage between checkpoints of its own, which another would mend or reveal.
 pub fn untimed_checkpoints() {
     IS_UNTIMED.set(true);
+}
+
+/// Has this test's groups refuse the logins that they cannot check, as a group does by default.
+pub fn checked_logins() {
+    HAS_CHECKED_LOGINS.set(true);
 }
 
 /// Has the groups that this test starts run in [`Mode::Optimistic`]. It is for a test whose set-up
@@ -125,6 +131,9 @@ impl Group {
         let patient = patient
             .into_iter()
             .chain(keeps_leader.then_some(&"replication.keeps_slow_leader=true"));
+        // Tests look into members that are cut off or stuck.
+        let is_unchecked = is_this_build && !HAS_CHECKED_LOGINS.get();
+        let patient = patient.chain(is_unchecked.then_some(&"clients.unchecked_logins=true"));
         let optimistic = [
             "postgres.settings.interlock.optimistic=on",
             "postgres.settings.interlock.consistency=auto",

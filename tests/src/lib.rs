@@ -39,7 +39,7 @@ use std::time::Duration;
 
 pub use defects::{expect_limit, expect_open, script_shows_bug};
 pub use disks::{LeftBehind, WAL_LANDMARK, copy, find_in_files};
-pub use group::{Death, Group, Mode, optimistic_groups, untimed_checkpoints};
+pub use group::{Death, Group, Mode, checked_logins, optimistic_groups, untimed_checkpoints};
 pub use interlock_dev::MemberId;
 pub use interlock_member::{StallCause, State, Status};
 pub use load::{Load, LoadReport};

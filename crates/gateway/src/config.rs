@@ -28,6 +28,8 @@ pub struct GatewayConfig {
     pub force_lanes: bool,
     /// A `pg_hba.conf`. Without one, every role may log in from anywhere.
     pub hba_file: Option<PathBuf>,
+    /// A `local` login that can pass no barrier gets in, by the roles that this member has.
+    pub admits_unchecked_logins: bool,
     /// Connections from these ranges begin with a PROXY header.
     pub proxies: Vec<ipnet::IpNet>,
     pub limits: Limits,

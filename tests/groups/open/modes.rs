@@ -1,6 +1,6 @@
 //! What is lost by a mode that gives up a promise, and by a fault at a `COMMIT`.
 
-use interlock_tests::{Group, Session, State, eventually, expect_limit, expect_open};
+use interlock_tests::{Group, State, eventually, expect_limit, expect_open};
 
 use crate::transactions::snapshots::{PATIENT, set_locking};
 
@@ -51,18 +51,4 @@ fn a_local_reader_does_not_go_back_in_time_when_it_fails_over() {
     group.wait_for_state(3, State::Minority);
     eventually(|| group.try_session(1)?.try_run(COUNT));
     expect_limit("stale-reader-misses-a-sale", elsewhere.number("SELECT sold FROM train") == 0);
-}
-
-#[test]
-fn a_withdrawn_password_reads_nothing_on_a_member_that_is_cut_off() {
-    let group = railway();
-    group.run("CREATE ROLE partner LOGIN PASSWORD 'old'; GRANT SELECT ON train TO partner");
-    group.assert_identical();
-    group.partition(&[3]);
-    group.wait_for_state(3, State::Minority);
-    eventually(|| group.try_session(1)?.try_run("ALTER ROLE partner PASSWORD 'new'"));
-    let url = group.url_as(3, "partner", "old") + "?options=-c%20interlock.consistency%3Dlocal";
-    let reads = || Session::connect(&url).and_then(|it| it.try_run("TABLE train")).is_ok();
-    let has_read = interlock_dev::wait_until(interlock_tests::PATIENCE, || Ok(reads())).is_ok();
-    expect_open("withdrawn-password-reads", has_read);
 }

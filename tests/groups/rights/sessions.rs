@@ -84,6 +84,20 @@ fn a_login_on_a_member_that_is_cut_off_is_checked_again() {
 }
 
 #[test]
+fn a_withdrawn_password_reads_nothing_on_a_member_that_is_cut_off() {
+    interlock_tests::checked_logins();
+    let group = Group::start(3);
+    group.run(PARTNER);
+    let url = group.url_as(3, "partner", "p") + "?options=-c%20interlock.consistency%3Dlocal";
+    let earlier = eventually(|| Session::connect(&url));
+    group.partition(&[3]);
+    group.wait_for_state(3, interlock_tests::State::Minority);
+    eventually(|| group.try_session(1)?.try_run("ALTER ROLE partner PASSWORD 'another'"));
+    assert_eq!(Session::connect(&url).err().map(|it| it.code).as_deref(), Some("57P03"));
+    assert_eq!(earlier.value("SELECT count(*) > 0 FROM pg_class"), "t");
+}
+
+#[test]
 fn a_login_in_doubt_sets_no_sequence() {
     let group = Group::start(3);
     group.run("CREATE SEQUENCE numbers; CREATE TABLE booking (seat int)");

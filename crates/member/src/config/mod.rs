@@ -74,6 +74,10 @@ pub struct Clients {
     pub require_tls: Option<bool>,
     /// A `pg_hba.conf`, which says who may log in from where. Unset, every role may from anywhere.
     pub hba_file: Option<PathBuf>,
+    /// Lets `local` readers log in while this member cannot check them against the newest commits. It is off
+    /// because a withdrawn password then reads. See `journal/bugs/withdrawn-password-reads.md`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub unchecked_logins: bool,
     /// Connections from these ranges begin with a PROXY header, which gives the client's address.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub proxies: Vec<ipnet::IpNet>,
@@ -112,6 +116,7 @@ impl Default for Clients {
             key: None,
             require_tls: None,
             hba_file: None,
+            unchecked_logins: false,
             proxies: Vec::new(),
             loops: None,
             pin_to_cores: Vec::new(),

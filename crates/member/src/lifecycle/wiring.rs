@@ -148,6 +148,7 @@ pub fn gateway(config: &Config, postgres: &Postgres) -> Result<GatewayConfig> {
         force_lanes: clients.force_lanes,
         listen: clients.listen,
         hba_file: clients.hba_file.clone(),
+        admits_unchecked_logins: clients.unchecked_logins,
         proxies: clients.proxies.clone(),
         socket_dir: postgres.socket_dir(),
         port: PORT,

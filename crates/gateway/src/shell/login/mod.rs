@@ -57,7 +57,7 @@ const NAME_BYTES_MAX: usize = 63;
 /// Superusers that may log in beyond the limit on clients.
 const RESERVED_CLIENTS: usize = 8;
 
-/// A client that accepts stale data waits this long for the roles to be current, and is then let in
+/// With `clients.unchecked_logins`, a client that accepts stale data waits this long for the roles to be current, and is then let in
 /// by those that this member has. So an operator can look at a member that is stalled.
 const LOCAL_LOGIN_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -204,8 +204,9 @@ async fn admit<'a>(
     let database = name("database").unwrap_or_else(|| user.clone());
     let replicates = wants_replication(startup)?;
     // Only the extension reads settings, so this is a guess that keeps most refusals cheap.
-    let may_be_local = !replicates && mentions(startup, "local");
-    let attachment = serving_attachment(shared, may_be_local)
+    let may_go_unchecked =
+        shared.config.admits_unchecked_logins && !replicates && mentions(startup, "local");
+    let attachment = serving_attachment(shared, may_go_unchecked)
         .inspect_err(|_| shared.balance.balancer.lock().note_fault(now()));
     if attachment.is_err()
         && is_asyncpg(startup)
@@ -219,11 +220,11 @@ async fn admit<'a>(
     pass_door(&seat.home, &user).await?;
 
     let mut terminations = attachment.terminations.count();
-    let mut account = look_up(&attachment, &user, may_be_local).await;
+    let mut account = look_up(&attachment, &user, may_go_unchecked).await;
     // What this member caught up on meanwhile may date from before the login, and must not end it.
     if attachment.terminations.count() != terminations {
         terminations = attachment.terminations.count();
-        account = look_up(&attachment, &user, may_be_local).await;
+        account = look_up(&attachment, &user, may_go_unchecked).await;
     }
     let account = account.ok_or_else(|| not_now("starting up"))?;
     let is_encrypted = stream.is_encrypted();
@@ -258,7 +259,7 @@ async fn admit<'a>(
     let local = !replicates && opened.session.consistency == Some(Consistency::Local);
     let standing =
         check_standing(shared, &attachment, local).inspect_err(|_| make_way(shared, startup))?;
-    if doubt.is_some() && !local {
+    if doubt.is_some() && !(local && may_go_unchecked) {
         return Err(not_now("stalled"));
     }
     if attachment.replicator.is_replica() {
@@ -290,9 +291,13 @@ fn permit_replication<'a>(
     Ok(Box::new(Permit { startup: startup.clone(), _place: place.ok_or_else(full)? }))
 }
 
-async fn look_up(attachment: &Attachment, user: &str, may_be_local: bool) -> Option<Arc<Account>> {
+async fn look_up(
+    attachment: &Attachment,
+    user: &str,
+    may_go_unchecked: bool,
+) -> Option<Arc<Account>> {
     let current = attachment.roles.look_up(user);
-    let current = match may_be_local {
+    let current = match may_go_unchecked {
         true => tokio::time::timeout(LOCAL_LOGIN_PATIENCE, current).await.ok(),
         false => Some(current.await),
     };
