@@ -110,7 +110,7 @@ impl DevGroup {
     pub fn config(&self, id: MemberId) -> Result<Config> {
         let path = self.config_path(id);
         ensure!(path.exists(), "group {} has no member {id}", self.number);
-        Ok(Config::load(&path)?)
+        Ok(Config::load_unchecked(&path)?)
     }
 
     /// Changes a member's settings file, which it reads when it next starts.

@@ -349,13 +349,19 @@ impl Config {
 
     /// Reads a settings file. Relative paths in it count from the file's directory.
     pub fn load(path: &Path) -> Result<Self> {
+        let config = Self::load_unchecked(path)?;
+        config.validate()?;
+        Ok(config)
+    }
+
+    /// Like [`Self::load`], for one who must find a member even if that would refuse its settings.
+    pub fn load_unchecked(path: &Path) -> Result<Self> {
         let text = std::fs::read_to_string(path).on("read", path)?;
         let mut config: Self = toml::from_str(&text).map_err(|error| {
             Error::Settings(format!("{}: {}", path.display(), error.to_string().trim_end()))
         })?;
         let file = std::path::absolute(path).on("resolve", path)?;
         config.anchor_paths(file.parent().unwrap_or(&file));
-        config.validate()?;
         Ok(config)
     }
 
