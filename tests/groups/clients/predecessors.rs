@@ -28,15 +28,17 @@ fn a_prepared_check_of_a_value_goes_by_its_own_type() {
 #[test]
 fn no_seed_reaches_another_client() {
     let group = with_one_loop();
-    group.run(
-        "CREATE FUNCTION sample() RETURNS float LANGUAGE sql SET seed = 0.5 AS 'SELECT random()'",
-    );
-    for report in [
-        "SELECT sample()",
+    let mut reports = vec![
         "BEGIN; SELECT set_config('seed', '0.25', true); ROLLBACK",
         "BEGIN; SET seed = 0.25; ROLLBACK",
         "SELECT setseed(0.25)",
-    ] {
+    ];
+    // Later versions allow no such clause.
+    if postgres_major() == 15 {
+        group.run("CREATE FUNCTION sample() RETURNS float SET seed = 0.5 RETURN random()");
+        reports.push("SELECT sample()");
+    }
+    for report in reports {
         let (analyst, buyer) = (group.session(1), group.session(1));
         let code = |_| {
             analyst.run(report);
