@@ -139,9 +139,17 @@ fn an_import_skips_the_files_that_postgresql_skips() {
 
 /// A session of a group that was restored from this member's backup.
 fn restored(original: &Machine) -> (Machine, Session) {
+    restored_with(original, "")
+}
+
+/// Likewise, as if the member's settings had also had these lines.
+fn restored_with(original: &Machine, lines: &str) -> (Machine, Session) {
     let mut machine = Machine::bare();
     let backup = machine.path("backup").display().to_string();
     original.interlock(&["backup", &backup]).succeeds();
+    let file = machine.path("backup").join("postgresql.auto.conf");
+    let carried = std::fs::read_to_string(&file).unwrap();
+    std::fs::write(&file, carried.replacen('\n', &format!("\n{lines}"), 1)).unwrap();
     machine.init(&["--from", &backup]).succeeds();
     start(&mut machine);
     let session = machine.session("secret");
@@ -175,11 +183,16 @@ fn init_takes_the_choice_of_locking_and_says_which_holds() {
 #[test]
 fn a_restore_keeps_the_mode_that_its_group_had() {
     let (mut original, _) = import("");
-    let settings = "'interlock.optimistic' = true\n'interlock.locking' = true\n\
-                    'interlock.consistency' = 'local'";
+    let settings = "'interlock.optimistic' = true\n'interlock.consistency' = 'local'";
     original.edit("\n[postgres.settings]", &format!("\n[postgres.settings]\n{settings}"));
     start(&mut original);
     let mode = "SHOW interlock.optimistic; SHOW interlock.locking; SHOW interlock.consistency";
+    // A member of 0.2.0 could have this in its file, and so in its backup.
+    let former = "interlock.locking = 'true'\n";
+    assert_eq!(restored_with(&original, former).1.run(mode), ["on", "on", "local"]);
+    let locking = "DO $$ BEGIN
+        EXECUTE format('ALTER DATABASE %I SET interlock.locking = on', current_database()); END $$";
+    original.session("secret").run(locking);
     assert_eq!(restored(&original).1.run(mode), ["on", "on", "local"]);
 }
 
