@@ -10,10 +10,13 @@
 
 **Cause.** A kiosk outside a lane keeps a backend while it thinks, so its role was short of backends. An unused lane was closed in a shortage, and none was started during one. Those decisions lay in the shell, where no simulation saw them.
 
-**Fix.** They are now in `pool/lanes.rs` and `pool/routing.rs`. A lane starts ahead of its role's queue, and may have a backend that the role must otherwise leave free. Once a lane serves a first statement again, those who queue for a backend with the same one get a pass instead, since backends would take ten seconds or more to work them off. Those who cannot go back [have a deadline](holder-queues-behind-its-waiters.md).
+**Fix.** They are now in `pool/lanes.rs` and `pool/routing.rs`. A lane starts ahead of its role's new transactions, with the next backend that is freed. Once a lane serves a first statement again, those who queue for a backend with the same one get a pass instead, since backends would take ten seconds or more to work them off. Those who cannot go back [have a deadline](holder-queues-behind-its-waiters.md).
 
-**Test.** `transactions::lane_returns::a_lane_starts_although_its_role_has_no_backend_left` and `those_who_queue_for_a_backend_follow_the_first_that_a_lane_serves_again` fail on 0.2.0. `pool::kiosk_simulation` tries fourteen disturbances on three sizes of crowd and pool.
+**Test.** `transactions::lane_returns::those_who_queue_for_a_backend_follow_the_first_that_a_lane_serves_again` fails on 0.2.0, and `a_lane_starts_with_the_first_backend_that_its_role_frees` shows the start. `pool::kiosk_simulation` tries fourteen disturbances on three sizes of crowd and pool.
 
 **Cost.** Lanes can keep up to a quarter of the pool from a role that is short of backends. A statement that falls back again can lose its place in the queue three times.
 
 **Tried and failed.** At first, those whose first statement had failed or met a rival stayed in the queue. In the simulation, 500 kiosks on 18 backends then sold only 377 of 986 from 10 to 17 s after such a spell.
+
+**Independent attack.** The first version let a lane take one of the spare backends. Four programs with settings of their own then took all that are kept for holders, and a holder lost its sale after 6 s
+(`new-lanes-take-the-spare-backends-and-a-holder-loses-its-sale.py`). `pool::tests::a_lane_leaves_the_spare_backends_to_holders` keeps that out.

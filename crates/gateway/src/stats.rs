@@ -60,7 +60,7 @@ pub enum Cause {
     LocksLost,
     /// It sat on a backend that others were waiting for.
     Evicted,
-    /// It waited for a table lock on a backend that others needed.
+    /// It waited for a table lock on a backend that others needed, or had left a lane and got no backend.
     Displaced,
     Shed,
     /// The member was not online.

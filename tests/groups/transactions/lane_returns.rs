@@ -2,14 +2,19 @@
 
 use interlock_tests::{Group, Mode, Pending, Session, wait_until};
 
+use super::crowds::await_waiters;
 use super::lane::lane_statements;
 
 const READ: &str = "SELECT sold FROM seat WHERE id = 1";
 
 /// A role may have 16 backends.
 fn start(settings: &[&str]) -> Group {
+    start_members(1, settings)
+}
+
+fn start_members(members: u64, settings: &[&str]) -> Group {
     let common = ["clients.loops=1", "clients.backends_max=18", "clients.shared_lane=true"];
-    let group = Group::found_in(Mode::Default, 1, &[&common, settings].concat(), &[]);
+    let group = Group::found_in(Mode::Default, members, &[&common, settings].concat(), &[]);
     group.run(
         "CREATE TABLE seat (id int PRIMARY KEY, sold int); CREATE TABLE fare (id int PRIMARY KEY);
          INSERT INTO seat SELECT generate_series(1, 2000), 0",
@@ -41,12 +46,19 @@ fn think_in_backends(thinkers: &[Session]) {
 }
 
 #[test]
-fn a_lane_starts_although_its_role_has_no_backend_left() {
+fn a_lane_starts_with_the_first_backend_that_its_role_frees() {
     let group = start(&["clients.force_lanes=true"]);
-    let (thinkers, kiosk) = (sessions(&group, 16), group.session(1));
+    let (thinkers, waiters, kiosk) = (sessions(&group, 16), sessions(&group, 3), group.session(1));
     think_in_backends(&thinkers);
+    let _waits: Vec<_> = waiters.iter().map(|it| it.send("BEGIN; SELECT pg_sleep(0)")).collect();
+    await_queued(&group, 3);
     let before = lane_statements(&group);
-    kiosk.run(READ);
+    let read = kiosk.send(READ);
+    wait_until("the kiosk and its lane queue too", || {
+        group.status(1).gateway.pool.queued == 5 || read.is_answered()
+    });
+    thinkers[0].run("ROLLBACK");
+    read.wait().unwrap();
     assert_eq!(lane_statements(&group), before + 1);
 }
 
@@ -108,5 +120,32 @@ fn a_rows_holder_does_not_wait_for_ever_behind_its_own_waiters() {
     });
     for answer in [clerk.send("SAVEPOINT refund; ROLLBACK")].into_iter().chain(sales) {
         answer.wait().err().inspect(|it| assert_eq!(it.code, "40001"));
+    }
+}
+
+#[test]
+fn a_statement_that_gets_no_backend_to_leave_its_lane_is_run_again() {
+    let group = start_members(2, &["clients.force_lanes=true"]);
+    // A lane does not wait for a holder on its own member's backend.
+    let (buyers, holder, loader) = (sessions(&group, 30), group.superuser(2), group.superuser(2));
+    begin_in_lane(&group, &buyers[0], READ);
+    buyers[0].run("COMMIT");
+    holder.run("BEGIN; SELECT FROM seat WHERE id <= 30 FOR UPDATE");
+    // One by one, since a burst that a slow lane turns away would fill the pool at once.
+    let sell = |(seat, buyer): (usize, &Session)| {
+        let sale = buyer.send(&format!("UPDATE seat SET sold = 1 WHERE id = {seat}"));
+        await_waiters(&loader, seat);
+        sale
+    };
+    let sales: Vec<_> = (1..).zip(&buyers).map(sell).collect();
+    // A table lock makes all who wait in a lane leave it.
+    loader.run("BEGIN; TRUNCATE fare");
+    wait_until("some have been rolled back", || {
+        group.status(1).gateway.aborts.values().sum::<u64>() >= 5
+    });
+    loader.run("COMMIT");
+    holder.run("ROLLBACK");
+    for error in sales.into_iter().filter_map(|it| it.wait().err()) {
+        assert_eq!(error.message, "transaction was rolled back to free its backend");
     }
 }

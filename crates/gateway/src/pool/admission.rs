@@ -47,17 +47,10 @@ impl<B, C> Pool<B, C> {
             || now < role.blocked_until;
         let may_connect = self.connecting < CONNECTING_MAX || role.connecting == 0;
         let mut backends = self.backends(role);
-        backends.own /= match purpose {
-            // The role's other backends may be waiting for it, so it may have half of what its role must leave to others.
-            Purpose::Prepare | Purpose::Holder => 2,
-            // And a lane may have half of what those leave.
-            Purpose::Lane => 4,
-            Purpose::Login
-            | Purpose::Turn
-            | Purpose::TakeOver
-            | Purpose::Regular
-            | Purpose::Transaction => 1,
-        };
+        // The role's other backends may be waiting for it, so it may have half of what its role must leave to others.
+        if matches!(purpose, Purpose::Prepare | Purpose::Holder) {
+            backends.own /= 2;
+        }
         may_run
             && self.may_commit(role)
             && backends.may_grow()

@@ -117,18 +117,18 @@ pub struct Ticket {
 /// refused one comes back for another, far dearer, round of SCRAM.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Purpose {
-    /// A lane starts. That is the cure for a shortage of backends, so it must not wait for the end of one.
-    Lane,
     /// It only prepares statements while its role is short of backends. Its client may hold the lock
     /// that they all wait for, on another connection.
     Prepare,
     /// It leaves a lane with row locks, whose waiters may have all of its role's backends.
     Holder,
     Login,
-    /// The whole group waits for a transaction that has the turn at a hot row.
-    Turn,
     /// It leaves a lane without locks, and has queued already.
     TakeOver,
+    /// A lane starts. That is the cure for a shortage of backends, so it must not wait for the end of one.
+    Lane,
+    /// The whole group waits for a transaction that has the turn at a hot row.
+    Turn,
     /// A transaction that goes ahead of a crowd. See [`Pool::is_regular`].
     Regular,
     Transaction,

@@ -454,3 +454,21 @@ fn a_pass_needs_no_backend_but_waits_for_a_long_lane_and_for_slow_commits() {
     pool.end_commit(ANN.role);
     assert_eq!(admitted(&mut pool, ms(1)), Some(32));
 }
+
+#[test]
+fn a_lane_leaves_the_spare_backends_to_holders() {
+    let mut pool = pool(48);
+    let leases: Vec<_> =
+        (0..43).map(|client| start(&mut pool, client, Activity::AwaitingClient, ms(0))).collect();
+    assert!(pool.request(ANN, Regular, 100, ms(0)).is_err());
+    (101..105).for_each(|lane| assert!(pool.request(ANN, Purpose::Lane, lane, ms(0)).is_err()));
+    assert_eq!(admitted(&mut pool, ms(0)), None);
+    for holder in 200..203 {
+        assert!(pool.request(ANN, Purpose::Holder, holder, ms(0)).is_err());
+        let (client, grant) = pool.next_grant(ms(0)).expect("three are spare");
+        assert_eq!(client, holder);
+        pool.set_activity(grant.lease, Activity::AwaitingClient, ms(0));
+    }
+    leases[..4].iter().for_each(|&lease| pool.release(lease, Some("freed"), ms(1)));
+    assert_eq!([(); 2].map(|()| admitted(&mut pool, ms(1))), [Some(101), None]);
+}

@@ -411,11 +411,12 @@ impl Conversation {
         }
     }
 
-    /// Rolls back a transaction that has waited too long for a backend to take it over.
+    /// Rolls back a transaction that has waited too long for a backend to take it over. If its client has seen
+    /// nothing of it, it begins anew.
     pub fn give_up_take_over(&mut self) {
         (self.lane, self.need) = (None, Need::Nothing);
         let error = errors::not_taken_over();
-        if !self.retry(Some(Cause::Evicted), &error) {
+        if !self.retry(Some(Cause::Displaced), &error) {
             self.doom(error, self.is_in_lane_block());
         }
     }
