@@ -33,4 +33,4 @@
 - Hiding the list of names among the table's publications, which needs no format. It would have been a trick that every later reader must know.
 - Describing a job's tables again at its commit. The job may have renamed or dropped them by then.
 
-**An independent attack** found that the first form of 4, which used one key for all tables, failed `COMMIT`s on tables that nobody published. It also took a row that moved between partitions for a delete. Both are mended.
+**An independent attack** found that the first form of 4, which used one key for all tables, failed `COMMIT`s on tables that nobody published. It also took a row that moved between partitions for a delete. And a publication that was made again stopped its consumer at a change to any table; now only one of its own tables does. All three are mended.

@@ -18,10 +18,10 @@
 
 **Test.** `feed::finishing`.
 
-**Cost.** The last step drops those triggers. If a reader is in the way for 2 s, it leaves them idle, and prints the statement that drops them. `feed::moving_in::it_compares_while_the_old_server_is_written` showed that a finish reads no rows by a stray write that went unnoticed. It now makes that write pass for the command's own.
+**Cost.** The last step drops those triggers. If a reader is in the way for 2 s, or the drop takes 5, it leaves them idle, and prints the statement that drops them. `feed::moving_in::it_compares_while_the_old_server_is_written` showed that a finish reads no rows by a stray write that went unnoticed. It now makes that write pass for the command's own.
 
 **Options that lost.** Refusing other writers would break a trial of the application on the new group. Comparing every row at each finish would give up the short pause.
 
 **Limit.** A group cannot enable an event trigger `ALWAYS`. So a superuser's `ALTER TABLE ... USING` under `session_replication_role = replica` goes unnoticed.
 
-**An independent attack** found that the drop of the triggers waited for any reader without end, and that such a session could also drop and add a column unnoticed. Both are mended: each trigger carries its table's name, columns and children.
+**An independent attack** found that the drop of the triggers waited for any reader without end, and that such a session could also drop and add a column unnoticed. Both are mended: each trigger carries its table's name, columns and children. It also found that making 500 triggers in one transaction took minutes, so they are made 16 at a time. `--compare` still takes longer to begin than it did, by two schema changes for each table.

@@ -47,7 +47,8 @@ pub fn connector(url: &mut Url, tls_root: Option<&Path>) -> Result<MakeRustlsCon
     let builder = builder.dangerous().with_custom_certificate_verifier(Arc::new(verifier));
     Ok(MakeRustlsConnect::new(match url.take("sslcert") {
         Some(chain) => {
-            let path = url.take("sslkey").context("sslcert needs sslkey")?;
+            let path = url.take("sslkey").map(PathBuf::from).or_else(|| in_home("postgresql.key"));
+            let path = path.context("sslcert needs sslkey")?;
             let key = PrivateKeyDer::from_pem_file(&path);
             let key = key.with_context(|| format!("could not read {path:?}"))?;
             builder.with_client_auth_cert(certificates(chain.as_ref())?, key)?

@@ -30,6 +30,8 @@ pub trait Database {
     fn money(&mut self, amount: i64) -> String;
     /// The OID of the publication that has this name now.
     fn publication(&mut self, name: &str) -> Option<u32>;
+    /// Whether that publication has this table now. Both are given by their OIDs.
+    fn publishes(&mut self, publication: u32, table: u32) -> bool;
     /// Runs the [filter](crate::table::Publication::filter) of a publication of `table`.
     fn passes(&mut self, table: &Table, filter: &str, row: &[Value]) -> bool;
 }

@@ -24,6 +24,14 @@ pub const NO_TIMEOUTS: &str = "SELECT count(set_config(name, '0', false)) FROM p
 const IGNORED: [&str; 4] =
     ["client_encoding", "fallback_application_name", "sslcompression", "sslsni"];
 
+/// Other keywords of libpq, with the values that ask for nothing more than this program does anyway.
+const ALREADY_SO: [(&str, &[&str]); 4] = [
+    ("gssencmode", &["disable", "prefer"]),
+    ("requiressl", &["0"]),
+    ("ssl_min_protocol_version", &["TLSv1", "TLSv1.1", "TLSv1.2"]),
+    ("sslcertmode", &["allow", "disable"]),
+];
+
 /// Variables that stand in for what a URL does not say. One whose keyword is unknown here is refused as that is,
 /// so that nothing is accepted which libpq would refuse.
 const VARIABLES: [(&str, &str); 20] = [
@@ -69,8 +77,10 @@ impl Server {
             for keyword in IGNORED {
                 url.take(keyword);
             }
-            let encryption = url.take("gssencmode").filter(|it| it == "require");
-            url.set("gssencmode", &encryption.unwrap_or_default());
+            for (keyword, values) in ALREADY_SO {
+                let value = url.take(keyword).filter(|it| !values.contains(&&**it));
+                url.set(keyword, &value.unwrap_or_default());
+            }
             let count = url.take("keepalives_count");
             url.set("keepalives_retries", &count.unwrap_or_default());
             for keyword in ["connect_timeout", "keepalives_idle"] {
@@ -79,7 +89,7 @@ impl Server {
             let tls = tls::connector(&mut url, tls_root)?;
             Self::of(name, url, tls)
         };
-        read().with_context(|| format!("could not use the URL of {name}"))
+        read().with_context(|| format!("could not use the URL of {name}, with the PG... variables"))
     }
 
     fn of(name: &'static str, url: Url, tls: MakeRustlsConnect) -> Result<Self> {

@@ -320,18 +320,19 @@ impl Destination {
     }
 
     pub async fn forget(&mut self) -> Result<()> {
-        let drop = format!("SET LOCAL lock_timeout = '2s'; {DROP}");
-        let dropped = self.repeatably(async |client| Ok(client.batch_execute(&drop).await?)).await;
-        let code = dropped
-            .as_ref()
-            .err()
-            .and_then(|it| it.downcast_ref::<tokio_postgres::Error>()?.code());
-        if code != Some(&SqlState::LOCK_NOT_AVAILABLE) {
-            return dropped;
+        let drop =
+            format!("SET LOCAL lock_timeout = '2s'; SET LOCAL statement_timeout = '5s'; {DROP}");
+        let timeouts = [SqlState::LOCK_NOT_AVAILABLE, SqlState::QUERY_CANCELED];
+        let is_dropped = async |client: &Client| match client.batch_execute(&drop).await {
+            Err(error) if error.code().is_some_and(|it| timeouts.contains(it)) => Ok(false),
+            dropped => Ok(dropped.map(|()| true)?),
+        };
+        if self.at_length(is_dropped).await? {
+            return Ok(());
         }
         self.repeatably(async |client| Ok(client.batch_execute(DISARM).await?)).await?;
         println!(
-            "An open transaction in the group keeps idle triggers on its tables. Later, run: {DROP}"
+            "The group keeps some idle triggers, which could not be dropped quickly. Later, run: {DROP}"
         );
         Ok(())
     }

@@ -5,6 +5,9 @@ use anyhow::Result;
 use crate::copy::Table;
 use crate::destination::{Destination, Statement, Work};
 
+/// A transaction's schema changes cost more, the more tables it holds.
+const TABLES_PER_STEP: usize = 16;
+
 /// A null stands for every table. The note commits with the write, whichever member that goes through.
 const CREATE: &str = "
     CREATE TABLE interlock_move.written (name text);
@@ -72,9 +75,15 @@ async fn ask(sql: &str, tables: &[Table], destination: &mut Destination) -> Resu
 pub async fn watch(tables: &[Table], destination: &mut Destination) -> Result<()> {
     let first =
         if is_watching(destination).await? { "DELETE FROM interlock_move.written" } else { CREATE };
-    let triggers = ask(UNWATCHED, tables, destination).await?;
-    let statements = Vec::from_iter([first.into()].into_iter().chain(triggers).map(Statement::new));
-    destination.commit(Work::Statements(&statements), destination.stage).await
+    destination
+        .commit(Work::Statements(&[Statement::new(first.into())]), destination.stage)
+        .await?;
+    let triggers =
+        Vec::from_iter(ask(UNWATCHED, tables, destination).await?.into_iter().map(Statement::new));
+    for some in triggers.chunks(TABLES_PER_STEP) {
+        destination.commit(Work::Statements(some), destination.stage).await?;
+    }
+    Ok(())
 }
 
 /// The names of the tables that only the move has written since [`watch`].

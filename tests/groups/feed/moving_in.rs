@@ -277,12 +277,13 @@ fn it_logs_in_to_the_old_server_by_password_and_tls() {
     }
     with_url("127.0.0.1", "sslmode=require").fails_with(connected);
     with_url("127.0.0.1", "sslmode=verify-full").fails_with("needs sslrootcert");
-    for (variable, value, refusal) in [
+    for (variable, value, outcome) in [
         ("PGCHANNELBINDING", "require", "channel binding"),
+        ("PGSSLMINPROTOCOLVERSION", "TLSv1.2", connected),
         ("PGSSLCRL", "revoked.pem", "sslcrl"),
         ("PGREQUIREAUTH", "gss", "require_auth"),
     ] {
-        with_variables("127.0.0.1", "sslmode=require", &[(variable, value)]).fails_with(refusal);
+        with_variables("127.0.0.1", "sslmode=require", &[(variable, value)]).fails_with(outcome);
     }
     for (trusted, outcome) in [(&other, "invalid peer certificate"), (&root, connected)] {
         std::fs::copy(trusted, home.join(".postgresql/root.crt")).unwrap();

@@ -44,6 +44,10 @@ fn a_publication_that_is_younger_than_the_backlog_does_not_pass_over_it() {
     root.run("INSERT INTO fare VALUES (1)");
     root.fails(&inserts("fares"), "42704");
     assert_eq!(root.number(&inserts("sales,fares")), 2);
+    // It would have had none of the backlog.
+    root.run("CREATE TABLE pass (id int); CREATE PUBLICATION passes FOR TABLE pass");
+    root.run("INSERT INTO pass VALUES (1)");
+    assert_eq!(root.number(&inserts("passes")), 1);
 }
 
 /// A reader holds up the load's trial on member 2, while member 1 has finished its own.

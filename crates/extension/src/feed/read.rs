@@ -132,6 +132,12 @@ impl Database for View {
         (oid != Oid::INVALID).then(|| oid.to_u32())
     }
 
+    fn publishes(&mut self, publication: u32, table: u32) -> bool {
+        let sql = c"SELECT 1 FROM pg_publication p, pg_get_publication_tables(pubname) it WHERE p.oid = $1[1]
+                    AND it.relid IN (SELECT $1[2] UNION SELECT relid::oid FROM pg_partition_ancestors($1[2]))";
+        !catalog::query(sql, &[publication.into(), table.into()]).is_empty()
+    }
+
     fn passes(&mut self, table: &Table, filter: &str, row: &[Value]) -> bool {
         let texts =
             row.iter().map(|it| if let Value::Text(text) = it { Some(*text) } else { None });

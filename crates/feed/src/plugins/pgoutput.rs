@@ -182,16 +182,20 @@ impl PgOutput {
         let Some(Supplement { publications: then, .. }) = &table.supplement else {
             return self.check(database).map(|()| self.publications.clone());
         };
-        let mut names = Vec::new();
+        let (mut names, mut younger) = (Vec::new(), None);
         for name in &self.publications {
             if then.iter().any(|it| it.1 == *name) {
                 names.push(name.clone());
             } else {
                 let oid = database.publication(name).ok_or_else(|| missing(name))?;
-                names.extend(then.iter().find(|it| it.0 == oid).map(|it| it.1.clone()));
+                match then.iter().find(|it| it.0 == oid) {
+                    Some((_, former)) => names.push(former.clone()),
+                    None if database.publishes(oid, table.relation.oid) => younger = Some(name),
+                    None => {}
+                }
             }
         }
-        match self.publications.first().filter(|_| names.is_empty()) {
+        match younger.filter(|_| names.is_empty()) {
             Some(name) => Err(Error::new(
                 "42704",
                 format!(
