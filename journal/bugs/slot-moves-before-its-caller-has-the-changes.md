@@ -12,7 +12,7 @@
 
 **Fix.** The transaction holds the slot and notes how far it has got (`feed/taken.rs`). If it has written, the move is part of its write set. If it has only read, the gateway answers first, waits until the client's kernel has acknowledged the last byte, and then commits the move. An error leaves the slot where it was.
 
-**Test.** `feed::polling`: sixteen ways to end a transaction, the lost row, consumers side by side, a member that dies while it sends, and one that never hears that the slot has moved.
+**Test.** `feed::polling`: nineteen ways to end a transaction, the lost row, consumers side by side, a member that dies while it sends, and one that never hears that the slot has moved.
 
 **Cost.** The same two commits for each call. A slot stays held until its transaction ends, where PostgreSQL frees it after the call. A failed transaction gets its changes again, which PostgreSQL's would not. `pg_replication_slots` waits up to a second for another session's call, since an idle client's acknowledgment can take 40 ms. No new format.
 
@@ -27,4 +27,4 @@
 
 A statement that both writes and returns the changes moves the slot with its write. If its outcome is unknown, its client may lack the rows. Moving the slot later would instead count them twice for a function that stores them, and the two cannot be told apart.
 
-**An independent attack** found three holes, all mended and tested. A job that had written and was killed, or rolled back, moved its slot. A mere row lock passed for a write. A client whose machine had vanished kept the slot for a quarter of an hour, which `wal_sender_timeout` now bounds.
+**An independent attack** found three holes, all mended and tested. A job that had written and was killed, or rolled back, moved its slot. A mere row lock passed for a write. A client whose machine had vanished kept the slot for a quarter of an hour, which `wal_sender_timeout` now bounds. A second attack found that writes within a savepoint did not count, which is mended too.

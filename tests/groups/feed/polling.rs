@@ -43,6 +43,7 @@ fn a_transaction_that_fails_leaves_its_changes_in_the_slot_and_any_other_takes_t
         (&[&format!("{read}; {fail}")], false),
         (&["BEGIN", &read, write, fail, "COMMIT"], false),
         (&["BEGIN", &read, write, "ROLLBACK"], false),
+        (&["BEGIN", &read, "SAVEPOINT s", write, "ROLLBACK"], false),
         (&[&format!("DO $$ BEGIN PERFORM FROM {CHANGES}; ROLLBACK; END $$")], false),
         (&["BEGIN", advance, fail, "ROLLBACK"], false),
         (&["BEGIN", "SAVEPOINT s", &read, fail, "ROLLBACK TO s", write, "COMMIT"], false),

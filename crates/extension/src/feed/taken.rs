@@ -24,6 +24,9 @@ struct Taken {
     /// Some call has returned changes, which may still be on their way to the client.
     has_rows: bool,
     has_rolled_back: bool,
+    /// How many rows the backend had ever written at the first call, unless the transaction had written by then.
+    /// Savepoints forget their writes before the transaction's abort is announced.
+    rows_before: Option<u64>,
 }
 
 impl Taken {
@@ -56,6 +59,7 @@ pub fn note(name: &str, holder: Holder, position: Position, has_rows: bool) {
     if !link::is_pooled() {
         return slots::confirm(name, position, true);
     }
+    let rows_before = (!transaction::has_writes()).then(transaction::rows_captured);
     TAKEN.with(|all| {
         let at = all.iter().position(|it| it.name == name).unwrap_or_else(|| {
             all.push(Taken {
@@ -64,6 +68,7 @@ pub fn note(name: &str, holder: Holder, position: Position, has_rows: bool) {
                 calls: Vec::new(),
                 has_rows,
                 has_rolled_back: false,
+                rows_before,
             });
             all.len() - 1
         });
@@ -125,7 +130,10 @@ pub fn before_commit(is_handed_off: bool) {
 /// A mere reader's slots move at its `ROLLBACK`, as on PostgreSQL. They stay if what it made of the changes is undone.
 pub fn at_abort() {
     let is_undone = |it: &Taken| {
-        it.has_rolled_back || transaction::has_writes() || statement::is_in_procedure()
+        it.has_rolled_back
+            || it.rows_before != Some(transaction::rows_captured())
+            || transaction::has_writes()
+            || statement::is_in_procedure()
     };
     if TAKEN.with(|all| all.iter().any(is_undone)) {
         report(Vec::new(), None);
