@@ -9,6 +9,8 @@ use super::moving_in::{Move, Running};
 const BOOKINGS: &str =
     "CREATE TABLE booking (id serial PRIMARY KEY); INSERT INTO booking DEFAULT VALUES";
 
+const WAITS: &str = "SELECT FROM pg_locks WHERE NOT granted UNION ALL SELECT FROM interlock.locks WHERE NOT granted";
+
 fn following(schema: &str, options: &[&str]) -> Move {
     let moving = Move::new(1);
     moving.old.run(schema);
@@ -26,8 +28,7 @@ fn fail_to_finish(moving: &Move, obstacle: &str, meanwhile: impl FnOnce(&mut Run
     let (holder, watcher) = (moving.group.superuser(1), moving.group.superuser(1));
     holder.run(&format!("BEGIN; {obstacle}"));
     let mut finish = Running(moving.with(&["--finish"]).stdout(Stdio::null()).spawn().unwrap());
-    let waits = "SELECT FROM pg_locks WHERE NOT granted UNION ALL SELECT FROM interlock.locks WHERE NOT granted";
-    wait_until("it waits", || !watcher.run(waits).is_empty());
+    wait_until("it waits", || !watcher.run(WAITS).is_empty());
     meanwhile(&mut finish);
     holder.run("ROLLBACK");
     assert!(!finish.0.wait().unwrap().success());
@@ -49,7 +50,15 @@ fn what_is_written_after_a_finish_that_lost_its_hold_arrives_with_the_next() {
 #[test]
 fn a_finish_that_dies_after_it_has_dropped_the_slot_is_believed_only_while_nothing_is_written() {
     let moving = following(BOOKINGS, &["--compare"]);
-    fail_to_finish(&moving, "TABLE interlock_move.tables", |finish| finish.0.kill().unwrap());
+    fail_to_finish(&moving, "TABLE interlock_move.tables", |finish| {
+        finish.0.kill().unwrap();
+        let (watcher, drops) = (
+            moving.group.superuser(1),
+            "SELECT FROM pg_stat_activity
+            WHERE state = 'active' AND query ~ 'DROP [ST]' AND pid <> pg_backend_pid()",
+        );
+        wait_until("its statement has ended", || watcher.run(drops).is_empty());
+    });
     assert_eq!(moving.old.number("SELECT count(*) FROM pg_replication_slots"), 0);
     moving.old.run("INSERT INTO booking DEFAULT VALUES");
     moving.finish().fails_with("booking has 2 rows there, and 1 in the group");
