@@ -14,3 +14,5 @@
 | Write the raise into the founding log | Its script comes from a rehearsal on the running database, and none runs then. |
 | Attach the gateway only after the raise | A member that restarts cut off, with a checkpoint from before the raise, would serve no local reads. |
 | **Raise by a majority, and report `recovering` until then** | Chosen. No older release can be among the founders. |
+
+**A rehearsal uses up OIDs on one member.** A test whose premise is that two members give an enum different OIDs failed once, since the leader's rehearsal had used as many as the origin's rollback. A format without a script now only sets the extension's version, and makes no temporary object.

@@ -6,5 +6,3 @@ DROP VIEW pg_temp.made, pg_temp.object;
 DROP TABLE pg_temp.former_object;
 
 UPDATE pg_default_acl SET defaclrole = current_user::regrole WHERE defaclrole = 0;
-
-UPDATE pg_extension SET extversion = ':format' WHERE extname = 'interlock';

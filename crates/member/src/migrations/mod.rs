@@ -78,6 +78,12 @@ async fn migrate(client: &Client, from: u32, to: u32) -> Result<String, tokio_po
     }
     let due = SCRIPTS.iter().chain(&NEXT_SCRIPT).filter(|(it, _)| (from + 1..=to).contains(it));
     let due = Vec::from_iter(due.map(|(_, script)| *script)).join("\n");
+    let label = format!(
+        "UPDATE pg_catalog.pg_extension SET extversion = '{to}' WHERE extname = 'interlock';"
+    );
+    if due.is_empty() {
+        return client.batch_execute(&label).await.map(|()| label);
+    }
     let free_names = FREE_NAMES.replace(":scripts", &quote_literal(&due));
     let making = [include_str!("prologue.sql"), &free_names, &due].join("\n");
     client.batch_execute(&making).await?;
@@ -85,7 +91,7 @@ async fn migrate(client: &Client, from: u32, to: u32) -> Result<String, tokio_po
     let adoptions = client.query(include_str!("adoption.sql"), &[&FIRST_ROLE]).await?;
     let adoptions = adoptions.iter().map(|row| format!("{};\n", row.get::<_, &str>(0)));
     let epilogue = include_str!("epilogue.sql").replace(":format", &to.to_string());
-    let finishing = String::from_iter(adoptions.chain([epilogue]));
+    let finishing = String::from_iter(adoptions.chain([epilogue, label]));
     let first_role = client.query_one("SELECT 10::regrole::text", &[]).await?;
     client.batch_execute(&finishing.replace(FIRST_ROLE, first_role.get(0))).await?;
     Ok([making, finishing].join("\n"))
