@@ -18,4 +18,9 @@
 
 **Rejected.** To have the side that went back copy the other's database by itself: it may have confirmed sales meanwhile, and no member can prove which side it is on.
 
-**Not covered.** Voters that resume while every replica is out of reach sell until somebody reads the replica's warning. A majority of incomplete logs leaves a gap without an order. A member whose log ends before the false leader's begins sees no contradiction, and copies.
+**Not covered.** Voters that resume while every replica is out of reach sell until somebody reads the replica's warning. A majority of incomplete logs beside some sound ones leaves a gap without an order. A member whose log ends before the false leader's begins sees no contradiction, and copies.
+**An independent attack** found three holes.
+
+- `rolled-back-old-site-of-five-still-overwrites-the-voters.py`: five voters that were put back without a reboot left a gap with no order. Voters that are all incomplete now wait for `vouch` at every size, if there is a replica.
+- `waiting-voters-resume-and-wipe-the-replica-when-it-restarts.py`: the voters forgot a replica's commit after 5 s. They now keep it for as long as they run.
+- `warning-replica-wipes-itself-when-the-lead-moves.py`: a replica remembers only one leader of the false history, and only in memory. Once that history's log is trimmed past its own, it copies from the next. **This is not mended.** It needs a mark on the replica's disk, which only an order's gap or a wipe removes.

@@ -131,7 +131,7 @@ impl Node {
             && (!is_behind && !self.may_have_been_joined() || self.recovery.is_some())
     }
 
-    /// Whether the voters are few, by disks that may all date from before others joined.
+    /// Whether the voters' disks may all date from before others joined, or from before a replica became a voter.
     pub(super) fn may_have_been_joined(&self) -> bool {
         let may_be_current =
             |id| self.contacts.get(id).is_some_and(|it| it.trust >= Trust::Suspect);
@@ -139,8 +139,11 @@ impl Node {
         !self.trusted
             && match voters.len() {
                 1 => self.is_incomplete || self.knows_of_others,
-                2..=MINORITY_MAX => self.is_incomplete && !voters.iter().any(may_be_current),
-                _ => false,
+                count => {
+                    (count <= MINORITY_MAX || !self.membership.replicas.is_empty())
+                        && self.is_incomplete
+                        && !voters.iter().any(may_be_current)
+                }
             }
     }
 

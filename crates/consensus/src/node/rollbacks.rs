@@ -2,20 +2,16 @@
 //! README.md, "When all voters go back", has the argument.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use interlock_writeset::MemberId;
 
 use super::{Node, TERMS_SKIPPED_AFTER_LOSS};
 use crate::{Body, Index, Term, Trust};
 
-/// A replica without a leader shows its last commit more often than this.
-const SHOWN_COMMIT_MEMORY: Duration = Duration::from_secs(5);
-
 #[derive(Default)]
 pub struct Rollbacks {
-    /// The last commit of each replica that has no leader, and when it showed that.
-    shown_commits: BTreeMap<MemberId, ((Index, Term), Duration)>,
+    /// The last commit of each replica that has had no leader. Its absence does not undo that commit.
+    shown_commits: BTreeMap<MemberId, (Index, Term)>,
     /// The incarnations that have led another history than this member's.
     rivals: BTreeMap<MemberId, u64>,
     /// This member has voted in a group that no trusted majority led on. So its own history may be the false one.
@@ -42,10 +38,10 @@ impl Node {
     }
 
     pub(super) fn hear_of_last_commit(&mut self, replica: MemberId, commit: (Index, Term)) {
-        self.rollbacks.shown_commits.insert(replica, (commit, self.now));
+        self.rollbacks.shown_commits.insert(replica, commit);
     }
 
-    /// A replica in touch that has a commit which this suspect lacks, and that nobody has given up.
+    /// A replica that has shown a commit which this suspect lacks, and that nobody has given up.
     pub(super) fn replica_ahead(&self) -> Option<MemberId> {
         let is_lacking = |(index, term): (Index, Term)| {
             index > self.base()
@@ -54,9 +50,7 @@ impl Node {
         };
         let applies = !self.trusted && !self.counts_on_order;
         let mut shown = self.rollbacks.shown_commits.iter().filter(|_| applies);
-        let found =
-            shown.find(|(_, (it, at))| self.now < *at + SHOWN_COMMIT_MEMORY && is_lacking(*it));
-        found.map(|(&replica, _)| replica)
+        shown.find(|(_, it)| is_lacking(**it)).map(|(&replica, _)| replica)
     }
 
     /// Call it when this member leads, or follows a leader that is trusted so far.

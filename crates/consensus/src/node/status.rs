@@ -48,7 +48,7 @@ pub enum Waiting {
     Recovery { empty: Vec<MemberId> },
     /// All voters are in touch, but the group is still forming, and too many of them have restarted.
     Forming,
-    /// The voters are few, by logs that may date from before others joined.
+    /// The voters' logs may date from before others joined, or became voters.
     Alone,
     /// A majority is in touch, and has elected nobody that this member can reach.
     Leader { absent: Vec<MemberId> },

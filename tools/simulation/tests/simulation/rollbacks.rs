@@ -39,6 +39,11 @@ fn voters_that_lack_a_replicas_commits_wait_for_a_take_over_or_an_operators_word
         world.run_for(10 * SECOND);
         assert!(matches!(world.status(voters[0]).waiting, Some(Waiting::Replica(_))));
 
+        world.partition(&voters, &REPLICAS);
+        world.run_for(20 * SECOND);
+        assert!(matches!(world.status(voters[0]).waiting, Some(Waiting::Replica(_))));
+        world.heal();
+
         if seed % 2 == 0 {
             voters.iter().for_each(|&member| world.kill(member));
             order_take_over(&mut world);
@@ -104,5 +109,29 @@ fn an_old_site_that_goes_back_to_before_a_switch_stops_on_contact_and_costs_the_
             assert_eq!(world.node(member).membership().voters, REPLICAS.map(MemberId).into());
         }
         assert!(old.iter().all(|&it| !world.status(it).has_quorum && world.has_database(it)));
+    }
+}
+
+/// Their machines stay up, so each knows that its log is incomplete.
+#[test]
+fn five_voters_that_are_all_put_back_give_up_no_commit_unasked_if_there_is_a_replica() {
+    const REPLICA: u64 = 9;
+    for seed in 0..TELLINGS {
+        let (mut world, voters) = group(seed, 5, None);
+        world.start(REPLICA);
+        world.order(voters[0], |node| {
+            node.change(Change::AddReplica(MemberId(REPLICA), String::new()))
+        });
+        let all = [&voters[..], &[REPLICA]].concat();
+        commit(&mut world, &all);
+        let backups = back_up(&mut world, &voters);
+        commit(&mut world, &all);
+        world.partition(&voters, &[REPLICA]);
+        backups.iter().for_each(|(member, backup)| world.restore(*member, backup));
+        voters.iter().for_each(|&member| world.start(member));
+        world.run_for(20 * SECOND);
+        assert_eq!(world.status(voters[0]).waiting, Some(Waiting::Alone));
+        world.vouch(&voters);
+        commit(&mut world, &voters);
     }
 }
