@@ -18,6 +18,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 ## Open bugs and loose ends
 
 - [bugs/](bugs/README.md): an index of the open bugs, and a file for each bug that was mended or is open.
+- [open-without-a-test](open-without-a-test.md): open bugs that no test shows yet, with their scripts and causes.
 - [smaller-defects](smaller-defects.md): lesser defects, slowness and suspicions at release 0.2.0, with their measurements.
 - [observed-defects](observed-defects.md): an earlier list of the same kind, and what was fuzzed.
 - [suspicions](suspicions.md): what was seen once or only read, and what came of trying it.

@@ -12,17 +12,20 @@ A file for each bug, with these parts:
 
 ## Open
 
-Worst first, as in the README's [known issues](../../README.md#known-issues), which say what to do about each.
+Worst first, as in the README's [known issues](../../README.md#known-issues), which say what to do about each. Others are [open without a test](../open-without-a-test.md).
 
 ### Lost commits
 
 - [A `COMMIT` fails, and a library takes that for a sale](failed-commit-passes-for-a-sale.md)
+- [psycopg 3 and Django confirm a sale if its member dies in an inner rollback](inner-rollback-hides-a-lost-sale.md)
+- [A consumer that compares the feed's transaction ids with a snapshot's skips sales](feed-ids-do-not-fit-snapshots.md)
 - [A machine that goes back in time with its memory can vote with an old log, and a sale can be lost](machine-goes-back-with-its-memory.md)
 - [A disk that drops flushed writes can hide that it has](disk-drops-the-evidence.md)
 
 ### Wrong answers
 
 - [One member's numbers pass for the group's](local-numbers-pass-for-the-groups.md)
+- [`interlock check` says that sound voters differ beside an index build](check-accuses-a-member-that-builds-an-index.md)
 - [A later statement can miss a name that has just been created](later-statement-misses-a-new-name.md)
 - [Unnamed cursors are numbered by the backend](cursors-are-numbered-by-the-backend.md)
 
@@ -31,6 +34,8 @@ Worst first, as in the README's [known issues](../../README.md#known-issues), wh
 - [After a power cut on all members, one dead server keeps sales stopped](one-dead-server-after-a-power-cut.md)
 - [After a power cut a member reads every active table before it votes](power-cut-costs-a-scan.md)
 - [With one member dead, a commit that no member can apply stops all sales](failing-commit-waits-for-a-dead-member.md)
+- [A renewal drops the load balancer's name from the certificates](renewal-drops-the-balancers-name.md)
+- [A row filter on a `regclass`, or another encoding than UTF-8, stops a subscriber](feed-stops-a-subscriber.md)
 - [Sales stop until a transfer is whole, if another member dies during it](majority-waits-for-a-transfer.md)
 - [A concurrent index build that crashes PostgreSQL does so on every member](concurrent-build-crashes-every-member.md)
 - [A member that loses its trial just as a job commits applies no sale until it has done the job again](lost-trial-holds-up-sales.md)
@@ -44,6 +49,8 @@ Worst first, as in the README's [known issues](../../README.md#known-issues), wh
 ### A `COMMIT` that fails without a fault
 
 - [A deferred trigger that is a row's second writer fails the `COMMIT`](deferred-trigger-fails-a-commit.md)
+- [A `GRANT` on any table fails every open SERIALIZABLE writer](grant-fails-a-serializable-commit.md)
+- [The group's first slot, or a row filter, fails a `COMMIT`](feed-fails-a-commit.md)
 - [A temporary object that uses a new permanent one fails the `COMMIT`](temporary-object-fails-its-migration.md)
 - [A few rare causes fail a `COMMIT` without any fault](rare-causes-fail-a-commit.md)
 
@@ -59,6 +66,8 @@ Worst first, as in the README's [known issues](../../README.md#known-issues), wh
 
 ### Errors that PostgreSQL would not give
 
+- [An upsert gets `23505` while a unique index is built concurrently](upsert-fails-beside-an-index-build.md)
+- [`move-in` stops for good at a `TRUNCATE` during the copy, or at a domain's `NOT VALID` check](move-in-stops-for-good.md)
 - [A migration with one snapshot starves if each try has a new connection](migration-starves-on-new-connections.md)
 - [A function that resets a counter can starve beside a busy table](reset-of-a-counter-starves.md)
 - [An index that cannot take a committed row is set aside, perhaps on some members only](index-is-set-aside.md)

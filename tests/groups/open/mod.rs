@@ -4,9 +4,12 @@
 
 mod commits;
 mod disks;
+mod feed;
 mod gateway;
 mod hangs;
+mod libraries;
 mod local_numbers;
+mod migrations;
 mod modes;
 mod read_committed;
 mod recovery;
@@ -14,6 +17,7 @@ mod row_waits;
 mod rows;
 mod schema;
 mod small_disks;
+mod tools;
 mod unnoticed;
 
 use std::collections::BTreeSet;

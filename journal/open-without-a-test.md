@@ -1,0 +1,55 @@
+# Open bugs without a test
+
+Independent tests of 0.2.0 found these, each with a script on real processes. The last under "Outages" came from a test of the fixes that followed.
+They need load, a race, another version or a tool that the tests lack, or there was no time to force their order. **No fix has been tried,** unless an entry says so,
+and the fixes named here come of reading. The README's [known issues](../README.md#known-issues) say what a user can do.
+
+## Doubled or lost
+
+- **lib/pq stores a lone statement twice when its member is killed** (K360, `lib-pq-books-a-sale-twice`). It turns the end of the stream into `driver.ErrBadConn`, and `database/sql` sends the statement again to a live member.
+  A connection that is reset gives an error instead, so a reset is left to try. The tests have no Go.
+- **On 18, `pg_restore_relation_stats` is confirmed and lost beside a schema change** (K341, `restored-statistics-vanish-beside-a-schema-change`). `guard::check_catalog` excuses every write to a catalog
+  after one, and the hand-off rolls it back. Refuse the function itself.
+
+## Wrong answers
+
+- **From 17 on, `inactive_since` and the other new columns of `pg_replication_slots` are null** (K320, `alert-on-inactive-slots-never-fires-on-17`). `list_slots` fills only those of 15.
+
+## Disks
+
+- **A slot that nobody reads fills every disk at once, and cannot then be dropped** (K268, `stalled-consumer-fills-every-disk-and-cannot-be-dropped`). `retention_bytes` goes by the volume's size, and should go by its free room.
+- **A recipient on a slow link fills its donor's disk, and sales stop** (K274, `slow-recipient-fills-its-donors-disk`). `Upload::run` compares the unsent WAL with the free room only between rounds. It should give up within one.
+- **A recipient fills its own disk with the copy's WAL, and never tries again** (K275, `recipient-fills-its-own-disk-and-never-tries-again`). `Supervisor::lacks_room` waits for room that only the next attempt would free. Delete that WAL first.
+- **An unreadable block of PostgreSQL's WAL or tables keeps a member down after a crash** (K333). Only [the log's part](bugs/unreadable-block-keeps-a-member-down.md) is mended. `wal::inspect` should count a read error as damage.
+
+## Outages
+
+- **A user's table, view or type in the schema `interlock` keeps an upgraded group down,** if a later format takes its name, such as `lock_waits` (K338, `view-named-lock-waits-keeps-an-upgraded-group-down`).
+  The migration fails at every start, and the old release refuses the directory. `FREE_NAMES` renames only functions, and should rename these too.
+- **With 2,500 waiters for a row that 5,000 share, each leader in turn steps aside** (K269, `search-for-deadlocks-takes-each-leader-out`). `Graph::break_all_cycles` searches anew from each waiter, on the thread that certifies. One search should serve all.
+- **A deadlock of a migration with `REINDEX CONCURRENTLY` goes unseen, and sales stop for 51 s** (K345, `migration-beside-a-reindex-stops-sales-ever-longer`). The deputy has no edge to the rebuild's later transactions, so only a timer ends it, which doubles at each try.
+- **A member that returns never catches up if the load comes in large commits** (K273, `returning-member-repeats-large-commits-one-at-a-time-and-never-catches-up`). While it recovers it applies jobs one at a time, where the others try 24 at once.
+- **With any slot, 25 small rows of an unpublished table stop all sales for 15 s** (`feed-prints-unpublished-rows-and-stops-all-sales`). Their JSON has numbers like `1e131000`, and every applier prints them as 3 GB of text
+  (`RowRecorder::record`). Record the stored bytes, and let the reader print them.
+
+## Slowness
+
+- **After a pause of half a second, a hot train with tickets of 20 kB sells half, for good** (K271, `one-pause-leaves-a-hot-train-without-convoys-for-good`). **With any slot, a hot seat map of 16 kB sells a quarter** (K272, `slot-takes-a-hot-seat-map-out-of-its-convoys`).
+  A convoy passes 1 MB, and `Heat::cannot_ride` then has its whole shape run alone for a second. A full convoy should only end.
+- **An `INSERT` that outlasts 3.7 million other writes slows to 15 rows a second** (K276, `insert-beside-the-peak-never-ends`). `history::find_rival` reads the whole history for each row.
+- **Beside light sales, an `INSERT` of 100,000 rows takes 27 s, and not 1.5** (K277, `insert-asks-its-member-twice-for-each-row-beside-sales`). Two checks from different positions flush each other's batch in `check_later_from`. Keep a batch for each.
+- **The queue for a locked row has no bound, and newcomers wait 26 s** (K278, `queue-for-a-locked-train-has-no-bound`). Only the queue for turns is counted, and not a lane's waiters in the lock table.
+
+## Needless errors
+
+- **On 18, a rival fails a `COMMIT` under a key `WITHOUT OVERLAPS`** (K339, `temporal-key-fails-a-commit`). An optimistic delete claims no old value of such a key, and so passes the buyer's lock.
+- **A row's holder that needs a backend gets `40001` after 6 s, if its own waiters fill the pool** (K270). [That deadline](bugs/holder-queues-behind-its-waiters.md) mended a hang. An edge for the pool in the search for deadlocks is left to try.
+- **An `UPDATE` of over 8,192 rows gives a sale a false `40P01`** (K349, `bulk-update-gives-a-sale-a-false-deadlock`). The lock manager is not told that the statement's wait for the whole table is optional.
+- **One `SKIP LOCKED` worker fails a bulk `DELETE` at every try** (K350, `skip-locked-deadlocks-a-bulk-delete`). It keeps its row while it waits for the table, and should give it back.
+- **A new leader deadlocks two loads of over 131,072 different rows** (K351, `new-leader-deadlocks-two-loads`). `Table::declare` enters every fold as coarse, without the rule of `Folds::next_to_coarsen`.
+- **A pg_cron job that meets a sale fails, and is not run again** (K356, `cron-job-is-lost-to-a-sale`). The scheduler's advisory lock pins its session, and a pinned session's work is never rerun.
+- **A planned restart fails 24 of 24 logins behind the shipped HAProxy** (K355, `planned-restart-turns-away-logins-behind-haproxy`). The member refuses logins on an open port before the balancer's checks have noticed. Close the port, or fail `/ready` sooner.
+- **After a load has ended, a member closes its only client as overloaded** (K357, `quiet-member-closes-its-only-client-as-overloaded`). `Balancer::should_close` asks for a queue only to begin closing, and should to go on.
+- **Whole rows that outlast the commit of their transaction's `ADD COLUMN` get `22P07`,** as in a temporary table or a held cursor (K340, `rows-that-outlast-a-new-column-cannot-be-read`).
+  From PostgreSQL 15.20 on a value bears its type's version, and the replay of the change gives the type another. Refuse such a transaction.
+- **`move-in` refuses certificates that libpq accepts** (K313, `move-in-refuses-certificates-that-libpq-accepts`): those of version 1, a root as the server's own, or a host only in the common name. webpki takes none of them.
