@@ -17,5 +17,6 @@
 **Cost.** None.
 
 **Tried and failed.** Clearing the row and the value once, before the write, still hung in that test: a second optimistic writer got in. Now the waits themselves displace.
+That still hung in 3 of 10 runs. By reading, a lock that the transaction has already is not asked for, and then the heap waited by itself. Now it never does for a row lock of a takeover.
 
-**Left.** By reading, a writer that takes the row between our last look and the heap's own is still waited for.
+**Left.** By reading, an update or a delete still waits for a writer that takes the row between our last look and the heap's own.

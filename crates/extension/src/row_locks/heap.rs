@@ -168,7 +168,9 @@ unsafe fn begin_when_free(relation: Relation, operation: Operation) -> Attempt {
     unsafe {
         loop {
             let attempt = guarded(|| rows::begin(relation, operation));
-            let row = operation.row().filter(|_| attempt.outcome == Outcome::Granted);
+            let row = operation
+                .row()
+                .filter(|_| attempt.outcome == Outcome::Granted || local::is_displacing());
             let Some(taken) = row.and_then(|tid| guarded(|| local::being_written(relation, tid)))
             else {
                 return attempt;
@@ -466,8 +468,12 @@ unsafe extern "C-unwind" fn lock_everywhere(
             };
             // Whoever has the row here took no lock in the group, and may yet ask for it. So we do
             // not wait for it with that lock in hand.
-            let wait =
-                if blocks && attempt.outcome != Outcome::Unasked { LockWaitSkip } else { wait };
+            let wait = if blocks && (attempt.outcome != Outcome::Unasked || local::is_displacing())
+            {
+                LockWaitSkip
+            } else {
+                wait
+            };
             if intent == Intent::Select {
                 guarded(rerun::note_grant);
             }

@@ -21,8 +21,14 @@ use crate::write_set::claimant::Claimant;
 pub unsafe fn wait_for_holders(relation: Relation, tid: ItemPointerData, strength: Strength) {
     // SAFETY: as the caller promises.
     unsafe {
-        if !DISPLACES.get().is_some_and(|it| displace_unlocked(relation, tid, it)) {
-            wait_for_holders_if(relation, tid, strength, |_| true);
+        match DISPLACES.get() {
+            None => _ = wait_for_holders_if(relation, tid, strength, |_| true),
+            Some(own) if displace_unlocked(relation, tid, own) => {}
+            // The caller looks again. A wait might be for one who has only just got the row.
+            Some(_) => {
+                std::thread::sleep(std::time::Duration::from_millis(1));
+                pgrx::check_for_interrupts!();
+            }
         }
     }
 }
@@ -58,6 +64,10 @@ pub unsafe fn displacing<R>(
     // SAFETY: as the caller promises.
     unsafe { displace_unlocked(relation, tid, strength) };
     DISPLACES.during(Some(strength), take)
+}
+
+pub fn is_displacing() -> bool {
+    DISPLACES.get().is_some()
 }
 
 /// Returns whether there was anybody to displace.
