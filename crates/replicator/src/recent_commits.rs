@@ -19,6 +19,8 @@ pub struct RecentCommits {
     last_sweeping: AtomicU64,
     /// The last of those that may have changed the schema, or emptied a table.
     last_schema_change: AtomicU64,
+    /// The last job that is certified, visible or not. Every change to the schema or to rights is a job.
+    last_job: AtomicU64,
     /// The last of the others. It is boxed, so that writing it does not slow the readers of those.
     last: Box<AtomicU64>,
 }
@@ -26,8 +28,8 @@ pub struct RecentCommits {
 impl Default for RecentCommits {
     fn default() -> Self {
         let slots = std::iter::repeat_with(AtomicU64::default).take(SLOTS).collect();
-        let (last_sweeping, last_schema_change, last) = Default::default();
-        Self { slots, last_sweeping, last_schema_change, last }
+        let (last_sweeping, last_schema_change, last_job, last) = Default::default();
+        Self { slots, last_sweeping, last_schema_change, last_job, last }
     }
 }
 
@@ -47,8 +49,12 @@ impl RecentCommits {
         self.last_sweeping.store(at.0, Relaxed);
     }
 
-    pub fn last_sweeping(&self) -> Position {
-        Position(self.last_sweeping.load(Relaxed))
+    pub fn record_job(&self, at: Position) {
+        self.last_job.store(at.0, Relaxed);
+    }
+
+    pub fn last_job(&self) -> Position {
+        Position(self.last_job.load(Relaxed))
     }
 
     pub fn record_schema_change(&self, at: Position) {

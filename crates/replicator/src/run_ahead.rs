@@ -39,7 +39,7 @@ impl Replicator {
     /// Stays the same only while this member's catalogs do. There is none while they may be about to change.
     pub fn catalog_version(&self) -> Option<Position> {
         let visible = self.shared.applied.borrow().position;
-        Some(self.shared.recent_commits.last_sweeping()).filter(|&it| it <= visible)
+        Some(self.shared.recent_commits.last_job()).filter(|&it| it <= visible)
     }
 
     /// Whether a schema change after this position is visible here, or is about to be.

@@ -315,6 +315,9 @@ impl ApplyLoop {
                     (Some(claims), _) => self.shared.recent_commits.record(position, claims),
                     (None, Some(Task::Apply(work))) if work.alone || !work.changes.is_empty() => {
                         self.shared.recent_commits.record_sweeping(position);
+                        if work.job.is_some() {
+                            self.shared.recent_commits.record_job(position);
+                        }
                     }
                     _ => {}
                 }
