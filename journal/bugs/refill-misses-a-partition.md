@@ -17,3 +17,5 @@
 **Test.** `ddl::refills::no_refill_in_any_mode_drops_a_sale_that_its_copy_has_missed`.
 
 **Cost.** The `40001` also comes if the new partition is empty, or if the transaction never cared for the pruned one. Lock the parent before reading it.
+
+**Independent attack.** A loader that only inserted into the parent got `40001`. Such an insert no longer counts for the partitions: `ddl::refills::a_loader_that_reads_nothing_refills_a_busy_partition`.

@@ -20,3 +20,6 @@ Their transaction [claims its rights](transaction-commits-by-a-revoked-right.md)
 A session with an unchecked setting gets `42501` if that right was revoked before the check, even if that was after the `SET`.
 
 **Option that lost.** To check every such setting again at each later barrier needs no round trip. But PostgreSQL lets a session keep what it has rightly set.
+
+**Independent attack.** An unchecked role could grant itself back, call `setval`, drop slots and leave a superuser's setting behind. The check now comes before any schema change, any such setting, and any compiled function that may act at once.
+The first mend also failed a pool's reset on a member that was cut off, and took a role that had passed its barrier for unchecked after any `set_config`, which failed commits in the default mode. Both are mended, and in the tests.

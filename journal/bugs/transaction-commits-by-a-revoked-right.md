@@ -16,7 +16,7 @@
 - A transaction with a statement that has passed none claims the rights of each role that it acted as, and of all that those are members of (`capture/transaction/rights.rs`). A change that may narrow a role's rights claims that role.
   So do optimistic transactions, always. `setval` and the termination of a role's sessions check those claims first.
 
-**Test.** `rights::revokes`: 16 ways to hold, lose and use a right, in 8 modes, on backends, in lanes and with locking on. Another test has commits succeed beside changes of others' rights.
+**Test.** `rights::revokes`: 18 ways to hold, lose and use a right, in 8 modes, on backends, in lanes and with locking on. Another test has commits succeed beside changes of others' rights.
 
 **Cost.** A round trip to a majority for each later message at REPEATABLE READ or SERIALIZABLE, and for each later read of an optimistic block. Those now fail on a member that is out of service, as in the default mode. Not measured.
 A transaction that claims its rights has two or more further claims, and gets `40001` at its `COMMIT` if any right of one of its roles was revoked meanwhile, even after its use.
@@ -26,3 +26,5 @@ The keys are new, but no format is: a member of 0.2.0 certifies them, and only i
 **Options that lost.** One key for all rights would let any role fail all others' commits by revoking on a table of its own. Claims alone would still show the rows. Barriers alone would make `local` wait.
 
 **What is left.** An `auto` or `local` read goes by the rights that its member has, as by its rows. The exempt write tells its row count. A later statement of a query string with one snapshot can read by a right that was revoked after the string was sent.
+
+**Independent attack.** `ALTER GROUP ... DROP USER` claimed the group and not its member, and a change to a `SECURITY DEFINER` function claimed nobody. A revoke without effect, which any role can send, claimed every role. All three are mended, and in the tests.

@@ -203,3 +203,13 @@ fn with_locking_on_a_refill_commits_only_if_its_copy_is_current() {
         assert_eq!(migrate(&group, &admin, table, "SELECT", &after), None, "{refill}");
     }
 }
+
+#[test]
+fn a_loader_that_reads_nothing_refills_a_busy_partition() {
+    let group = Group::in_mode(Mode::Default, 2);
+    let table =
+        format!("{PARTITIONED}; CREATE TABLE high PARTITION OF quota FOR VALUES FROM (9) TO (99)");
+    let before = "INSERT INTO quota VALUES (9, 0)";
+    let after = "TRUNCATE rest; INSERT INTO quota VALUES (2, 0)";
+    assert_eq!(migrate(&group, &group.session(2), &table, before, after), None);
+}

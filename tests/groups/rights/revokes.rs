@@ -21,11 +21,18 @@ const SCHEMA: &str = "
     GRANT SELECT ON train TO PUBLIC";
 
 /// Each sort of right: how the role `clerk_#` gets it, loses it and uses it. A use writes the row `$`.
-const RIGHTS: [[&str; 3]; 16] = [
+const RIGHTS: [[&str; 3]; 18] = [
     ["GRANT INSERT ON refund_# TO clerk_#", "REVOKE INSERT ON refund_# FROM clerk_#", INSERT],
     ["GRANT INSERT (id) ON refund_# TO clerk_#", "REVOKE INSERT (id) ON refund_# FROM clerk_#", INSERT],
     ["GRANT INSERT ON refund_# TO PUBLIC", "REVOKE INSERT ON refund_# FROM PUBLIC", INSERT],
     [MEMBERSHIP, "REVOKE cashier_# FROM clerk_#", INSERT],
+    [MEMBERSHIP, "ALTER GROUP cashier_# DROP USER clerk_#", INSERT],
+    [
+        "CREATE FUNCTION pay_#(n int) RETURNS void SECURITY DEFINER BEGIN ATOMIC INSERT INTO refund_# VALUES (n); END;
+         ALTER FUNCTION pay_# OWNER TO cashier_#; GRANT INSERT ON refund_# TO cashier_#",
+        "ALTER FUNCTION pay_# SECURITY INVOKER",
+        "SELECT pay_#($)",
+    ],
     [MEMBERSHIP, "REVOKE INSERT ON refund_# FROM cashier_#", INSERT],
     [MEMBERSHIP, "DROP OWNED BY cashier_#; DROP ROLE cashier_#", INSERT],
     [MEMBERSHIP, "REVOKE cashier_# FROM clerk_#", "SET LOCAL ROLE cashier_#; INSERT INTO open_# VALUES ($)"],
@@ -104,7 +111,7 @@ fn no_mode_commits_by_a_revoked_right(group: &Group, concerns_everybody: bool) {
     operator.run(SCHEMA);
     let (mut clerks, mut revokes, mut results) = (Vec::new(), Vec::new(), Vec::new());
     for (number, right) in RIGHTS.iter().enumerate() {
-        if (right[1].contains("PUBLIC") || right[1].contains("DROP")) != concerns_everybody {
+        if (right[1].contains("PUBLIC") || right[1].contains("DROP ROLE")) != concerns_everybody {
             continue;
         }
         let named = |sql: &str| sql.replace('#', &number.to_string());
@@ -208,6 +215,7 @@ fn a_revoke_fails_no_commit_that_it_need_not() {
         operator.run(
             "GRANT SELECT ON open_0 TO clerk_0, cashier_0; REVOKE SELECT ON open_0 FROM cashier_0",
         );
+        operator.run("DROP ROLE IF EXISTS nobody; REVOKE ALL ON refund_0 FROM PUBLIC");
         // As on PostgreSQL, if a barrier has shown that the use came first.
         if row < 2 {
             operator.run("REVOKE INSERT ON refund_0 FROM clerk_0");
@@ -215,6 +223,22 @@ fn a_revoke_fails_no_commit_that_it_need_not() {
         clerk.run("COMMIT");
         operator.run("GRANT INSERT ON refund_0 TO clerk_0");
     }
+}
+
+#[test]
+fn a_role_that_was_taken_behind_a_barrier_fails_no_commit_and_no_reset() {
+    let group = Group::start(3);
+    let operator = group.superuser(1);
+    operator
+        .run(&format!("{CAST}; GRANT cashier_# TO clerk_#; CREATE ROLE spare").replace('#', "0"));
+    let clerk = log_in(&group, "clerk_0", "");
+    clerk.run("BEGIN; SET LOCAL ROLE cashier_0; SELECT set_config('app.tenant', '7', true); INSERT INTO open_0 VALUES (1)");
+    operator.run("DROP ROLE spare");
+    clerk.run("COMMIT");
+    clerk.run("SELECT; SELECT set_config('role', 'cashier_0', false)");
+    group.partition(&[3]);
+    group.wait_for_state(3, State::Minority);
+    clerk.run("SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL");
 }
 
 #[test]
@@ -227,7 +251,8 @@ fn no_session_keeps_what_it_has_set_by_a_revoked_right_on_a_member_that_is_cut_o
         "SET log_temp_files = 7",
     ];
     let cast = format!(
-        "{CAST}; ALTER ROLE clerk_# SUPERUSER; CREATE ROLE honest LOGIN SUPERUSER PASSWORD 'p'"
+        "{CAST}; CREATE SEQUENCE number; GRANT ALL ON number TO PUBLIC; ALTER ROLE cashier_# SUPERUSER;
+         ALTER ROLE clerk_# SUPERUSER; CREATE ROLE honest LOGIN SUPERUSER PASSWORD 'p'"
     );
     group.superuser(1).run(&cast.replace('#', "0"));
     let sessions = |role, level| {
@@ -243,12 +268,22 @@ fn no_session_keeps_what_it_has_set_by_a_revoked_right_on_a_member_that_is_cut_o
         waiting[at].try_run(set).expect_err(set);
         waiting[at].run("SET ROLE NONE; RESET SESSION AUTHORIZATION; RESET ALL");
         local[at].run(set);
+        local[at].run("SELECT count(*), random() FROM pg_class");
         honest[at].run(set);
     }
     group.heal();
     group.wait_online(&[3]);
     for at in 0..sets.len() {
         eventually(|| honest[at].try_run(&format!("INSERT INTO open_0 VALUES ({at})")));
+        for act in [
+            "ALTER ROLE clerk_0 SUPERUSER",
+            "SELECT setval('number', 7)",
+            "SET log_statement = 'none'",
+        ] {
+            // A session ends if its next backend cannot give it its role.
+            let code = local[at].try_run(act).expect_err(act).code;
+            assert!(["42501", "closed"].contains(&&*code), "{act}: {code}");
+        }
         let _ = local[at].try_run("INSERT INTO open_0 VALUES (-1)");
     }
     assert_eq!(group.superuser(1).run("SELECT id FROM open_0 ORDER BY id"), ["0", "1", "2", "3"]);

@@ -5,14 +5,14 @@
 
 use interlock_changes::schema::Name;
 use interlock_writeset::Position;
-use pgrx::pg_sys::Oid;
+use pgrx::pg_sys::{self, Oid};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::capture::transaction::snapshot;
 use crate::data::last_change;
 use crate::pg::catalog::{self, Class};
-use crate::pg::compat;
 use crate::pg::lifetime::PerTransaction;
+use crate::pg::{compat, tree};
 
 /// A table and all its ancestors, with their names.
 pub type Lineage = Vec<(Oid, Name)>;
@@ -20,6 +20,18 @@ pub type Lineage = Vec<(Oid, Name)>;
 /// From before the transaction's schema changes could move them.
 static FIRST: PerTransaction<FxHashMap<Oid, Lineage>> =
     PerTransaction::cleared_by(FxHashMap::with_hasher(FxBuildHasher), |all| *all = <_>::default());
+
+/// For each partitioned table that a statement has named, whether any did more than insert into it.
+static IS_READ: PerTransaction<FxHashMap<Oid, bool>> =
+    PerTransaction::cleared_by(FxHashMap::with_hasher(FxBuildHasher), |all| *all = <_>::default());
+
+pub fn note_plan(plan: &pg_sys::PlannedStmt) {
+    let entries = tree::all::<pg_sys::RangeTblEntry>(plan.rtable);
+    for entry in entries.filter(|it| it.relkind as u8 == pg_sys::RELKIND_PARTITIONED_TABLE) {
+        let is_read = compat::required_rights(plan, entry) != pg_sys::ACL_INSERT as pg_sys::AclMode;
+        IS_READ.with(|all| *all.entry(entry.relid).or_default() |= is_read);
+    }
+}
 
 pub fn present(table: Oid) -> Lineage {
     let (mut lineage, mut unvisited) = (Lineage::new(), vec![table]);
@@ -55,6 +67,8 @@ pub fn used_families() -> Vec<Oid> {
 /// Those of a table and its ancestors that a statement has used.
 pub fn used_through(table: Oid) -> Vec<Oid> {
     let ancestors = first(table).into_iter().map(|it| it.0).filter(|&it| it != table);
+    // An insert learns nothing of the partitions that it has no row for.
+    let ancestors = ancestors.filter(|it| IS_READ.with(|all| all.get(it) != Some(&false)));
     ancestors.chain([table]).filter(|&it| snapshot::has_planned(it)).collect()
 }
 

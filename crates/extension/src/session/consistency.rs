@@ -211,9 +211,6 @@ pub fn before_statement(reads: impl FnOnce() -> Reads) {
         locks::recheck_before_next_statement();
         let _ = snapshot::advance();
     }
-    if !is_local() || crate::capture::convoy::is_running() {
-        super::privileged::check();
-    }
     // With one snapshot, only the first statement of a message has passed a barrier.
     let is_later = !isolation::is_read_committed() && !barriers::has_just_passed();
     // SAFETY: it only reads a global, which the queries behind a foreign key set.
@@ -299,6 +296,7 @@ pub fn before_query(plan: Option<&pg_sys::PlannedStmt>, is_for_foreign_key: bool
     }
     before_late_query();
     if is_client() {
+        super::privileged::before_query(plan);
         before_statement(|| match is_for_foreign_key {
             true => Reads::ForeignKey,
             false => plan.map_or(Reads::Tables, Reads::of),

@@ -199,6 +199,7 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
             locks::before_statement(false);
         }
         _ => {
+            privileged::before_utility(utility.tag());
             let is_later = !barriers::has_just_passed();
             consistency::before_statement(|| barriers::Reads::Tables);
             if is_later && barriers::has_just_passed() {
@@ -228,8 +229,7 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                     local_ids::snapshots::before_import(set);
                     transaction::snapshot::note_imported();
                 }
-                privileged::before_set(set);
-                run();
+                privileged::around_set(set, run);
                 if imports {
                     crate::schema::online::young_indexes::after_import();
                 }
@@ -332,17 +332,14 @@ pub fn on_role_access(access: pg_sys::ObjectAccessType::Type, role: pg_sys::Oid)
 
 /// A client's statement is about to call this function, perhaps many times.
 pub fn before_function(function: pg_sys::Oid) {
+    privileged::before_function(function);
     timeout::before_function(function);
     effects::before_call(function);
     placeholders::before_use();
     plans::before_function(function);
     local_ids::transaction_ids::before_function(function);
     match function.to_u32() {
-        pg_sys::F_SET_CONFIG => {
-            SETTINGS_TOUCHED.set(true);
-            privileged::before_set_config();
-        }
-        pg_sys::F_SETVAL_REGCLASS_INT8 | pg_sys::F_SETVAL_REGCLASS_INT8_BOOL => privileged::check(),
+        pg_sys::F_SET_CONFIG => SETTINGS_TOUCHED.set(true),
         pg_sys::F_SETSEED => pins::seeded(),
         // Functions in C, such as pg_trgm's `set_limit`, change settings with no statement.
         oid if oid >= pg_sys::FirstNormalObjectId && is_volatile_c(function) => {

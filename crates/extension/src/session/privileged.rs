@@ -5,7 +5,7 @@
 //! `set_config` do not wait. Their transaction [claims its rights](rights), and what outlasts it travels as
 //! *unchecked*. That is checked behind a barrier before the session changes anything, or reads other than `local`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CStr, CString};
 
 use pgrx::PgSqlErrorCode::ERRCODE_INSUFFICIENT_PRIVILEGE;
@@ -18,39 +18,115 @@ use crate::capture::convoy;
 use crate::capture::transaction::{self, rights};
 use crate::locks::patience;
 use crate::pg::barriers::is_local;
+use crate::pg::catalog;
 use crate::pg::error::raise;
 use crate::pg::lifetime::PerTransaction;
+use crate::pg::tree::word;
 
-/// The transaction may have made such a setting without a barrier.
-static MAY_HAVE_SET: PerTransaction<bool> = PerTransaction::new(false);
+/// Such settings, each of which a barrier stood for.
+struct Vouched {
+    lasting: Settings,
+    present: BTreeMap<CString, Option<CString>>,
+}
+
+/// What the transaction had when it first may have made one without a barrier.
+static VOUCHED: PerTransaction<Option<Vouched>> = PerTransaction::new(None);
 
 /// It has checked those of earlier transactions.
 static HAS_CHECKED: PerTransaction<bool> = PerTransaction::new(false);
 
-pub fn before_set(set: &pg_sys::VariableSetStmt) {
-    if !matches!(set.kind, VariableSetKind::VAR_SET_VALUE | VariableSetKind::VAR_SET_CURRENT) {
-        return;
+fn may_set_unsynchronized() {
+    if VOUCHED.with(|it| it.is_none()) {
+        VOUCHED.set(Some(Vouched {
+            lasting: Settings::read(),
+            present: settings::changed_by_right(),
+        }));
     }
-    // SAFETY: a statement of these kinds has a name. Its value is null or a C string.
+}
+
+pub fn around_set(set: &pg_sys::VariableSetStmt, run: impl FnOnce()) {
+    if !matches!(set.kind, VariableSetKind::VAR_SET_VALUE | VariableSetKind::VAR_SET_CURRENT) {
+        return run();
+    }
+    // SAFETY: a statement of these kinds has a name.
+    let name = unsafe { CStr::from_ptr(set.name) };
+    // SAFETY: its value is null or a C string.
     let takes_right = unsafe {
-        let name = CStr::from_ptr(set.name);
         let gives_up_role = || {
             let value = pg_sys::ExtractSetVariableArgs(std::ptr::from_ref(set).cast_mut());
             name == identity::ROLE && !value.is_null() && CStr::from_ptr(value) == c"none"
         };
         settings::takes_right(name) && !gives_up_role()
     };
-    if takes_right && is_local() {
+    if !takes_right {
+        return run();
+    }
+    // It goes by the rights of the role that the session has taken.
+    if !identity::holds_role(name) {
+        check();
+    }
+    if is_local() {
         rights::note_unsynchronized_use();
-        MAY_HAVE_SET.set(true);
-    } else if takes_right {
-        synchronize();
+        may_set_unsynchronized();
+        return run();
+    }
+    synchronize();
+    run();
+    VOUCHED.with(|vouched| {
+        let present = vouched.as_mut().zip(settings::changed_by_right().remove(name));
+        present.map(|(vouched, value)| vouched.present.insert(name.to_owned(), value))
+    });
+}
+
+/// A `local` read needs no check, and neither does what may be a pool's reset, which must not fail.
+pub fn before_query(plan: Option<&pg_sys::PlannedStmt>) {
+    if convoy::is_running() || !is_local() && plan.is_none_or(|it| !it.relationOids.is_null()) {
+        check();
     }
 }
 
-pub fn before_set_config() {
-    if rights::are_always_claimed() || !barriers::has_just_passed() {
-        MAY_HAVE_SET.set(true);
+/// The check must come first, since a schema change could give the right back.
+pub fn before_utility(tag: pg_sys::NodeTag) {
+    use pg_sys::NodeTag::*;
+    let runs_queries = [
+        T_CallStmt,
+        T_CopyStmt,
+        T_DeclareCursorStmt,
+        T_DoStmt,
+        T_ExecuteStmt,
+        T_ExplainStmt,
+        T_FetchStmt,
+    ];
+    if !is_local() || !runs_queries.contains(&tag) {
+        check();
+    }
+}
+
+pub fn before_function(function: pg_sys::Oid) {
+    let number = function.to_u32();
+    if number == pg_sys::F_SET_CONFIG {
+        if rights::are_always_claimed() || !barriers::has_just_passed() {
+            may_set_unsynchronized();
+        }
+        return;
+    }
+    // What acts at once, as `setval` and the functions of slots do, is compiled and kept from workers.
+    let may_act = |it: pg_sys::FormData_pg_proc| {
+        [catalog::C_LANGUAGE, catalog::INTERNAL_LANGUAGE].contains(&it.prolang)
+            && it.provolatile as u8 == pg_sys::PROVOLATILE_VOLATILE
+            && it.proparallel as u8 == pg_sys::PROPARALLEL_UNSAFE
+    };
+    let resets = |it: &pg_sys::FormData_pg_proc| {
+        number < pg_sys::FirstNormalObjectId
+            && word(it.proname.data.as_ptr()) == "pg_advisory_unlock_all"
+    };
+    let needs_check = |it| !resets(&it) && (!is_local() || may_act(it));
+    // The gateway's own calls have no portal.
+    if has_unchecked()
+        && !transaction::statement::is_at_commit()
+        && catalog::function(function).is_some_and(needs_check)
+    {
+        check();
     }
 }
 
@@ -92,7 +168,7 @@ pub fn before_commit() {
         return;
     }
     check();
-    if MAY_HAVE_SET.get() && settings::has_set_any_by_right() {
+    if VOUCHED.with(|it| it.as_ref().is_some_and(|it| it.present != settings::changed_by_right())) {
         rights::note_use_since_start();
     }
 }
@@ -103,7 +179,8 @@ pub fn unchecked_among(next: &Settings) -> BTreeSet<CString> {
         let Some(before) = &backend.settings else { return BTreeSet::new() };
         let is_unchecked = |&name: &&CStr| match next.has_same_set(before, name) {
             true => before.unchecked.contains(name) && !HAS_CHECKED.get(),
-            false => MAY_HAVE_SET.get(),
+            false => VOUCHED
+                .with(|it| it.as_ref().is_some_and(|it| !next.has_same_set(&it.lasting, name))),
         };
         next.set_by_right().filter(is_unchecked).map(CStr::to_owned).collect()
     })

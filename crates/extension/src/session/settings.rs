@@ -175,8 +175,9 @@ impl Settings {
             } else {
                 self.sets.get(name).is_none_or(|value| {
                     let right = pg_sys::ACL_SET as pg_sys::AclMode;
-                    pg_sys::pg_parameter_aclcheck(name.as_ptr(), value.role.into(), right)
-                        == pg_sys::AclResult::ACLCHECK_OK
+                    compat::may_become(login, value.role.into())
+                        && pg_sys::pg_parameter_aclcheck(name.as_ptr(), value.role.into(), right)
+                            == pg_sys::AclResult::ACLCHECK_OK
                 })
             }
         }
@@ -222,9 +223,10 @@ pub fn takes_right(name: &CStr) -> bool {
     compat::find_guc(name).is_some_and(|found| is_privileged(unsafe { &*found }))
 }
 
-/// Whether the running transaction has changed such a setting, if only for itself.
-pub fn has_set_any_by_right() -> bool {
-    variables().any(|it| !it.stack.is_null() && is_privileged(it))
+/// The present values of such settings that the running transaction has changed, if only for itself.
+pub fn changed_by_right() -> BTreeMap<CString, Option<CString>> {
+    let changed = variables().filter(|it| !it.stack.is_null() && is_privileged(it));
+    changed.map(|it| (name_of(it).to_owned(), text_of(it, both_values(it).0))).collect()
 }
 
 fn is_privileged(variable: &config_generic) -> bool {

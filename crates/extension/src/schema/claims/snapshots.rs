@@ -97,6 +97,7 @@ pub unsafe fn check_query(query: &pg_sys::QueryDesc, is_final: bool) {
         // The check of a foreign key may read the newest rows, and compare them with ours.
         let own = Some(query.crosscheck_snapshot).filter(|it| !it.is_null());
         check(relations, own.unwrap_or(query.snapshot), is_final);
+        crate::locks::lineage::note_plan(&*query.plannedstmt);
         crate::locks::refills::check_plan(&*query.plannedstmt);
     }
 }

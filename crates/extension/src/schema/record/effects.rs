@@ -19,6 +19,8 @@ const LARGE_OBJECT_CATALOG: Oid = Oid::from_u32(2613);
 
 #[derive(Default)]
 pub struct Effects {
+    /// The owners whose rights were lent by functions that it has replaced, altered or dropped.
+    pub definers: Vec<Oid>,
     pub places: Persistence,
     /// Relations that it created and that still stand.
     pub created: Vec<Oid>,
@@ -129,6 +131,14 @@ pub fn on_object_access(access: ObjectAccessType::Type, catalog: Oid, object: Oi
     }
     if is_applier() {
         crate::schema::replay::redefined::on_object_access(access, catalog, object);
+    }
+    use ObjectAccessType::{OAT_DROP, OAT_POST_ALTER, OAT_POST_CREATE};
+    if catalog == pg_sys::ProcedureRelationId
+        && matches!(access, OAT_POST_CREATE | OAT_POST_ALTER | OAT_DROP)
+    {
+        // The caches still show it as it was.
+        let definer = catalog::function(object).filter(|it| it.prosecdef).map(|it| it.proowner);
+        note(|effects| effects.definers.extend(definer));
     }
     match access {
         ObjectAccessType::OAT_POST_CREATE => {

@@ -145,6 +145,7 @@ pub fn define(utility: &Utility) {
         claims::claim_footprint(&mut trace);
         claim_against_writers(original, &targets, &effects, &trace);
         roles::claim(original, &effects);
+        roles::claim_lost_rights(original, &effects, mark);
     }
 }
 

@@ -13,6 +13,7 @@ use crate::pg::catalog;
 use crate::pg::error::refuse;
 use crate::pg::tree::{Tree, all, word};
 use crate::schema::claims;
+use crate::schema::claims::footprint::{self, Mark};
 
 pub fn options<'a>(tree: Tree) -> Vec<&'a pg_sys::DefElem> {
     let list = (tree.get::<pg_sys::CreateRoleStmt>().map(|it| it.options))
@@ -97,7 +98,20 @@ pub fn claim(tree: Tree, effects: &Effects) {
     if concerns_roles {
         claims::claim_roles();
     }
-    for role in losers_of_rights(tree) {
+}
+
+/// Adds the claims by which a statement that has run since `mark` beats those who miss the rights it has taken.
+pub fn claim_lost_rights(tree: Tree, effects: &Effects, mark: Mark) {
+    let mut losers = losers_of_rights(tree);
+    // SAFETY: a transaction is running, and each result is null or a C string.
+    let definers =
+        effects.definers.iter().map(|&it| unsafe { pg_sys::GetUserNameFromId(it, true) });
+    losers.extend(definers.filter(|it| !it.is_null()).map(|it| word(it).to_owned()));
+    // Anybody can revoke to no effect.
+    if losers.is_empty() || !footprint::alters_replicated(mark) {
+        return;
+    }
+    for role in losers {
         let claim = Claim::exclusive(keys::rights(&role));
         transaction::claim_from(Position::FUTURE, claim, rights::BLAMED_TABLE);
     }
@@ -124,8 +138,11 @@ fn losers_of_rights(tree: Tree) -> Vec<String> {
         return unless_cascading(grant.behavior, grant.grantee_roles);
     }
     if let Some(alter) = tree.get::<pg_sys::AlterRoleStmt>() {
+        // `ALTER GROUP` lists members.
+        let members = options(tree).into_iter().filter(|it| word(it.defname) == "rolemembers");
+        let members = members.flat_map(|it| all::<pg_sys::RoleSpec>(it.arg.cast()));
         // SAFETY: the statement names a role.
-        return vec![name_for_rights(unsafe { &*alter.role })];
+        return members.chain([unsafe { &*alter.role }]).map(name_for_rights).collect();
     }
     let renames = |it: &pg_sys::RenameStmt| it.renameType == pg_sys::ObjectType::OBJECT_ROLE;
     match tree.tag() {
