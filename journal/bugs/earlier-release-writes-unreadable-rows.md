@@ -10,8 +10,11 @@
 
 **Cause.** From 15.20 on a type has a version, which its values must bear. The earlier release got the catalog with the copy, and wrote values without. A transfer compared only major versions.
 
-**Fix.** Before each start a member notes PostgreSQL's release in a file in the database, which travels with transfers and backups. No earlier release is started there, by a member or by a command. A database without that file, such as 0.2.0's or an imported one, is refused by a member if it has versioned types and the running release makes none.
+**Fix.** Before each start a member notes PostgreSQL's release in a file in the database, which travels with transfers and backups. No earlier release is started there, by a member or by a command. A database without that file, such as 0.2.0's or an imported one, is refused by a member if it has versioned types and the server's program does not know their option.
 
 **Test.** `versions::minor_updates::a_copy_of_a_later_releases_database_is_not_run_until_the_machine_is_updated`. Its releases are the installed one with other numbers, so it does not cover the second check.
 
 **Cost.** A machine with an earlier release first copies the database, and then waits to be updated. Going back to an earlier minor release takes removing the file. Rows that were already written without a version are not mended.
+
+**Independent attack.** The first version made a temporary type at each start, to see whether it got a version. That fired the database's event triggers, and one that logs DDL kept every restarted member down
+(`event-trigger-keeps-every-restarted-member-down.py`). Its test is `the_checks_of_a_start_fire_no_event_trigger`.

@@ -175,3 +175,16 @@ fn members_restart_in_turn_when_a_later_release_is_installed_under_them() {
     group.run("ALTER TABLE booking ADD note text");
     group.assert_identical();
 }
+
+#[test]
+fn the_checks_of_a_start_fire_no_event_trigger() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE booking (id int PRIMARY KEY)");
+    group.superuser(1).run(
+        "CREATE FUNCTION refuse() RETURNS event_trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'frozen'; END$$;
+         CREATE EVENT TRIGGER frozen ON ddl_command_start EXECUTE FUNCTION refuse()",
+    );
+    group.stop(1);
+    group.restart(1);
+    group.wait_online(&[1]);
+}

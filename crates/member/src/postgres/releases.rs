@@ -9,11 +9,14 @@ use std::os::unix::fs::MetadataExt;
 use interlock_link::Release;
 
 use super::Postgres;
-use crate::error::{Error, Result, failed};
+use crate::error::{Context, Error, Result, failed};
 use crate::storage::data_dir::PG;
-use crate::storage::files;
+use crate::storage::files::{self, in_background};
 
 const RELEASE_FILE: &str = "interlock_postgres_release";
+
+/// The option of a column that holds its version. A server that knows it has its name.
+const VERSION_OPTION: &[u8] = b"pg_attver";
 
 /// Whether any type has a version, which its values must bear. Releases before 15.20 write them without.
 const HAS_VERSIONED_TYPES: &str =
@@ -53,19 +56,17 @@ impl Postgres {
 
     /// Refuses a database that a later release has written without leaving that file, if it shows what is known to do harm.
     pub async fn check_versioned_types(&self, running: Release) -> Result<()> {
-        let mut client = self.connect().await?;
-        let is_unfit = async {
-            if !client.query_one(HAS_VERSIONED_TYPES, &[]).await?.get::<_, bool>(0) {
-                return Ok(false);
-            }
-            let probe = client.transaction().await?;
-            probe.batch_execute("CREATE TYPE pg_temp.probe AS (field int)").await?;
-            let is_versioned = "SELECT attoptions IS NOT NULL FROM pg_attribute
-                                WHERE attrelid = 'pg_temp.probe'::regclass AND attnum = 1";
-            let is_versioned: bool = probe.query_one(is_versioned, &[]).await?.get(0);
-            probe.rollback().await.map(|()| !is_versioned)
-        };
-        match is_unfit.await.map_err(failed("check the versions of types"))? {
+        // To try a type out would take DDL, which fires the database's event triggers.
+        let path = self.installation.bin_dir.join("postgres");
+        let knows_versions = in_background(move || {
+            let program = fs::read(&path).on("read", &path)?;
+            Ok(program.windows(VERSION_OPTION.len()).any(|it| it == VERSION_OPTION))
+        });
+        if knows_versions.await? {
+            return Ok(());
+        }
+        let found = self.connect().await?.query_one(HAS_VERSIONED_TYPES, &[]).await;
+        match found.map_err(failed("check the versions of types"))?.get(0) {
             true => Err(too_old("a release of PostgreSQL that gives types versions", running)),
             false => Ok(()),
         }
