@@ -19,3 +19,6 @@
 **Rejected.** A digest of what each replay did to the catalogs would refuse less. But the origin would need it for every statement, since a member that is down may come back on any release, and 15.20 itself writes catalog rows that 15.18 does not.
 
 **What stays.** A majority can crash before it has flushed a schema change, and come back updated, while a member that has flushed it stays down. The two sides have then run it on different releases.
+
+**Independent attack.** With a schema change each second, an updated member copied the database eight times in 50 s and never came online (`updated-member-copies-the-database-again-and-again.py`).
+Its donor now refuses schema changes for it, until it is online. One that commits before the donor has noticed still costs a second copy. The test is `an_updated_member_comes_back_although_schema_changes_keep_coming`.

@@ -300,6 +300,7 @@ impl Member {
             format_newest: interlock_replicator::FORMAT_NEWEST,
             pid: std::process::id(),
             postgres_pid: parts.postgres_pid,
+            postgres_release: releases.running.map(|it| it.to_string()),
             is_restart_due: parts.postgres_pid.is_some() && releases.is_restart_due(),
             state,
             reason: reason.map(str::to_owned).or_else(|| parts.reason(&group)),

@@ -75,6 +75,8 @@ pub struct Hooks {
     pub sessions: SessionsHook,
     /// Whether another member's database has the commit at this position, or is about to. It waits until it can tell.
     pub is_kept_elsewhere: PositionHook,
+    /// A member that copies this one's database or catches up after that, and runs a later release of PostgreSQL.
+    pub updated_recipient: Box<dyn Fn() -> Option<MemberId> + Send + Sync>,
     /// Gets the waits that are to be logged.
     pub long_waits: tokio::sync::mpsc::Sender<crate::LongWait>,
     /// The same for each replicator of a member.

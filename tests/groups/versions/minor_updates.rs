@@ -188,3 +188,20 @@ fn the_checks_of_a_start_fire_no_event_trigger() {
     group.restart(1);
     group.wait_online(&[1]);
 }
+
+#[test]
+fn an_updated_member_comes_back_although_schema_changes_keep_coming() {
+    let [earlier, later] = [EARLIER, LATER].map(Installation::new);
+    let group = start(3, &earlier);
+    let migrator = group.session(1);
+    group.stop(3);
+    migrator.run("ALTER TABLE booking ADD note text");
+    move_to(&group, 3, &earlier, &later);
+    group.restart(3);
+    wait_until("it is online", || {
+        let refusal = migrator.try_run("COMMENT ON TABLE booking IS 'again'").err();
+        refusal.inspect(|it| assert!(["55000", "40001"].contains(&&*it.code), "{it:?}"));
+        group.state(3) == Some(State::Online)
+    });
+    group.assert_identical();
+}

@@ -3,6 +3,8 @@
 //! A running server loads libraries such as PL/pgSQL's from the installed files, and those of another release may not
 //! fit it. So members restart by themselves, one at a time.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use interlock_link::Release;
@@ -15,6 +17,9 @@ use crate::{Listing, State, Status, stop_hazard};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
+/// Shorter than any state transfer.
+const RECIPIENT_LOOK_EVERY: Duration = Duration::from_millis(100);
+
 /// Lets the installation finish, and the others learn that this member is due.
 const SETTLED_AFTER: Duration = Duration::from_secs(3);
 
@@ -26,6 +31,8 @@ pub struct Releases {
     /// The one that was last started.
     pub running: Option<Release>,
     installed: Option<Release>,
+    /// A member with a later one, which has copied the database from here and is not yet online.
+    pub updated_recipient: Option<MemberId>,
 }
 
 impl Releases {
@@ -69,6 +76,31 @@ pub async fn await_turn(member: &Member) {
                 return;
             }
         }
+    }
+}
+
+/// A member that is out of service cannot refuse a schema change, and each that runs on an earlier release costs it
+/// another copy. So its donor refuses them for it, until it is online or falls silent.
+pub async fn watch_recipients(member: Arc<Member>) {
+    let mut recipients = BTreeSet::new();
+    loop {
+        sleep(RECIPIENT_LOOK_EVERY).await;
+        recipients.extend(member.donations.recipient());
+        if recipients.is_empty() {
+            continue;
+        }
+        let (group, own) = (member.group().await, member.releases.lock().running);
+        let is_updated_and_behind = |it: &Status| {
+            let release = it.postgres_release.as_deref().and_then(Release::parse);
+            it.state != State::Online && release > own
+        };
+        recipients.retain(|&id| {
+            group
+                .iter()
+                .any(|it| it.id == id && it.status.as_ref().is_some_and(is_updated_and_behind))
+        });
+        member.releases.lock().updated_recipient = recipients.first().copied();
+        sleep(LOOK_EVERY).await;
     }
 }
 

@@ -90,6 +90,7 @@ async fn run_until_signalled(config: Config, restart: &Restart) -> Result<Ended>
     );
     let member = Arc::new(Member::new(config, dir, postgres, gateway, expiries));
     tokio::spawn(http::serve(member.clone(), listener, token));
+    tokio::spawn(minor_update::watch_recipients(member.clone()));
     tokio::spawn(crate::stall::watch(member.clone()));
     tokio::spawn(crate::capacity::watch(member.clone()));
     tokio::spawn(crate::group::enrolment::watch(member.clone()));

@@ -105,7 +105,7 @@ pub fn replicator(member: &Member) -> ReplicatorConfig {
 pub fn hooks(member: &Arc<Member>) -> Hooks {
     let (gateway, asked, marked) = (member.gateway.clone(), member.clone(), member.clone());
     let (asker, updated) = (member.clone(), member.clone());
-    let sessions = member.gateway.clone();
+    let (sessions, donor) = (member.gateway.clone(), member.clone());
     Hooks {
         preempt: Box::new(move |pid, seen_at, table| gateway.preempt(pid, seen_at, table)),
         sessions: Box::new(move |ask| Box::pin(sessions.clone().answer(ask))),
@@ -118,6 +118,7 @@ pub fn hooks(member: &Arc<Member>) -> Hooks {
             let member = updated.clone();
             Box::pin(async move { super::minor_update::is_kept_elsewhere(&member, position).await })
         }),
+        updated_recipient: Box::new(move || donor.releases.lock().updated_recipient),
         extensions: Box::new(move || {
             let member = asker.clone();
             Box::pin(async move { extensions::ask_others(&member).await })

@@ -22,6 +22,9 @@ pub struct Status {
     pub format_newest: u32,
     pub pid: u32,
     pub postgres_pid: Option<u32>,
+    /// The release of PostgreSQL that it last started, such as `15.20`.
+    #[serde(default)]
+    pub postgres_release: Option<String>,
     /// A later release of PostgreSQL is installed than it runs.
     #[serde(default)]
     pub is_restart_due: bool,

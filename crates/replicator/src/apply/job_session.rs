@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use interlock_changes::schema::Schema;
 use interlock_changes::{Change, Summary};
 use interlock_link::{Fragment, Report};
 use interlock_writeset::{JobSpec, Position, codec};
@@ -116,6 +117,8 @@ pub struct JobSession {
     /// What it has changed so far, for its batch's record.
     summary: Summary,
     has_changed_schema: bool,
+    /// It has done so by SQL, whose effect may depend on the release of PostgreSQL.
+    pub has_run_statement: bool,
     /// Its place in the group's graph of waits.
     _edge: Option<WorkerEdge>,
 }
@@ -143,6 +146,7 @@ impl JobSession {
             backend,
             summary: Summary::default(),
             has_changed_schema: false,
+            has_run_statement: false,
             _edge,
         })
     }
@@ -152,8 +156,10 @@ impl JobSession {
     }
 
     pub async fn replay(&mut self, fragment: &Fragment<'_>) -> Result<(), Interruption> {
-        self.has_changed_schema |=
-            Change::read_all(fragment.changes.0).any(|it| matches!(it, Ok(Change::Schema(_))));
+        for change in Change::read_all(fragment.changes.0).flatten() {
+            self.has_changed_schema |= matches!(change, Change::Schema(_));
+            self.has_run_statement |= matches!(change, Change::Schema(Schema::Statement(_)));
+        }
         if self.context.shared.config.records_batches {
             self.summary.add(fragment.changes.0);
         }

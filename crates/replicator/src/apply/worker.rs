@@ -195,7 +195,19 @@ impl Run {
                 replayed = self.replay(Attempt::Trial) => replayed,
             };
             let is_brief = began.elapsed() < BRIEF;
+            let updated = (self.context.shared.hooks.updated_recipient)();
             let error = match replayed {
+                // That member would have to throw its copy away.
+                Ok(session)
+                    if session.has_run_statement
+                        && let Some(member) = updated =>
+                {
+                    let message = format!(
+                        "could not change the schema while member {member} runs a later release of \
+                         PostgreSQL; finish the update on all members first"
+                    );
+                    Some(JobError::new("55000", &message, None))
+                }
                 Ok(mut session) => {
                     self.propose(JobCommand::Vote(Vote::Ready));
                     tokio::select! {
