@@ -16,4 +16,7 @@
 
 **Cost.** With locking on, such a migration now gets `40001`, unless it locks the table before it reads it.
 
+**Tried and failed.** With locking on, a query that had only waited for a row's lock counted as a stale copy (`transactions::twins`). One that locks rows and reads no column now makes none.
+To date it from the end of its wait would be wrong, since its snapshot lacks the rows that were inserted meanwhile.
+
 **Limit.** A program that loops over an empty copy runs no insert. It sends what a job does that looks at a table and empties it, and commits as on PostgreSQL.

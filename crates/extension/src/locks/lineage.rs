@@ -12,7 +12,7 @@ use crate::capture::transaction::snapshot;
 use crate::data::last_change;
 use crate::pg::catalog::{self, Class};
 use crate::pg::lifetime::PerTransaction;
-use crate::pg::{compat, tree};
+use crate::pg::{compat, isolation, tree};
 
 /// A table and all its ancestors, with their names.
 pub type Lineage = Vec<(Oid, Name)>;
@@ -25,7 +25,31 @@ static FIRST: PerTransaction<FxHashMap<Oid, Lineage>> =
 static IS_READ: PerTransaction<FxHashMap<Oid, bool>> =
     PerTransaction::cleared_by(FxHashMap::with_hasher(FxBuildHasher), |all| *all = <_>::default());
 
+/// With locking on, the tables whose rows it has only locked, without reading a column.
+static ONLY_LOCKED: PerTransaction<Vec<Oid>> = PerTransaction::cleared_by(Vec::new(), Vec::clear);
+
+/// Whether the transaction can have no copy of this table, although it has used it.
+pub fn is_only_locked(table: Oid) -> bool {
+    ONLY_LOCKED.with(|all| all.contains(&table))
+}
+
+pub fn note_read(table: Oid) {
+    ONLY_LOCKED.with(|all| all.retain(|&it| it != table));
+}
+
+/// Comes before the plan's relations count as used.
 pub fn note_plan(plan: &pg_sys::PlannedStmt) {
+    if isolation::second_writer_commits() {
+        let entries = || tree::all::<pg_sys::RangeTblEntry>(plan.rtable);
+        let only_locks = |entry: &&pg_sys::RangeTblEntry| {
+            entry.rellockmode == pg_sys::RowShareLock as i32
+                && compat::has_rights_check(entry)
+                && compat::selected_columns(plan, entry).is_null()
+        };
+        let first = entries().filter(only_locks).filter(|it| !snapshot::has_planned(it.relid));
+        ONLY_LOCKED.with(|all| all.extend(first.map(|it| it.relid)));
+        entries().filter(|it| !only_locks(it)).for_each(|it| note_read(it.relid));
+    }
     let entries = tree::all::<pg_sys::RangeTblEntry>(plan.rtable);
     for entry in entries.filter(|it| it.relkind as u8 == pg_sys::RELKIND_PARTITIONED_TABLE) {
         let is_read = compat::required_rights(plan, entry) != pg_sys::ACL_INSERT as pg_sys::AclMode;

@@ -68,7 +68,8 @@ pub fn note_emptied(table: Oid) {
     // The start may have moved past commits to partitions that no plan has named.
     let start = (is_used && isolation::first_writer_wins()).then(start::position);
     let used_at = start.into_iter().chain(first_use(table)).min();
-    refills::note_emptied(table, used_at);
+    let may_have_copy = lineage::used_through(table) != [table] || !lineage::is_only_locked(table);
+    refills::note_emptied(table, used_at.filter(|_| may_have_copy));
 }
 
 /// Checks the tables that a statement has dropped, renamed or parted from a parent, or in which it has

@@ -96,8 +96,8 @@ pub unsafe fn check_query(query: &pg_sys::QueryDesc, is_final: bool) {
         };
         // The check of a foreign key may read the newest rows, and compare them with ours.
         let own = Some(query.crosscheck_snapshot).filter(|it| !it.is_null());
-        check(relations, own.unwrap_or(query.snapshot), is_final);
         crate::locks::lineage::note_plan(&*query.plannedstmt);
+        check(relations, own.unwrap_or(query.snapshot), is_final);
         crate::locks::refills::check_plan(&*query.plannedstmt);
     }
 }
@@ -121,6 +121,7 @@ pub fn check_copy(tree: Tree) {
         } else {
             move_past_locks();
         }
+        crate::locks::lineage::note_read(table);
         check(|| std::iter::once(table), pg_sys::GetActiveSnapshot(), true);
         if copy.is_from {
             crate::locks::refills::check_insert(table);
