@@ -23,9 +23,10 @@ Thirteen are mended. Three of the feed's are open, and in the README. The search
 | The log's trust, voters that go back, and minor releases | 2 | 3 |
 
 Every attack found something. All are mended but one, the replica that warns and later copies all the same.
+The mends of what they found have tests, but had no attack of their own before they were merged.
 A real rolling upgrade from 0.2.0, forward, back, forward and finalized, lost nothing under a light load, once each on PostgreSQL 15 and 18.
 
-Four replaced tests were read by a second person and found as strict. The tests of voters that go back were found too weak, and two cases were added. The change to `a_restore_keeps_the_mode_that_its_group_had` is in its bug's file.
+Four replaced tests were read by a second person and found as strict. The tests of voters that go back were found too weak, and two cases were added. `a_restore_keeps_the_mode_that_its_group_had` now writes the locking line of 0.2.0 into its backup; nobody else has read that change yet.
 
 ## What went wrong in the checking
 
