@@ -1,6 +1,6 @@
 # Open bugs without a test
 
-Independent tests of 0.2.0 found these, each with a script on real processes. The last under "Outages" came from a test of the fixes that followed.
+Independent tests of 0.2.0 found these, each with a script on real processes. Some came from tests of the fixes that followed, or are what a fix has left.
 They need load, a race, another version or a tool that the tests lack, or there was no time to force their order. **No fix has been tried,** unless an entry says so,
 and the fixes named here come of reading. The README's [known issues](../README.md#known-issues) say what a user can do.
 
@@ -10,9 +10,13 @@ and the fixes named here come of reading. The README's [known issues](../README.
   A connection that is reset gives an error instead, so a reset is left to try. The tests have no Go.
 - **On 18, `pg_restore_relation_stats` is confirmed and lost beside a schema change** (K341, `restored-statistics-vanish-beside-a-schema-change`). `guard::check_catalog` excuses every write to a catalog
   after one, and the hand-off rolls it back. Refuse the function itself.
+- **A replica that has warned of voters that went back later copies their data** (`warning-replica-wipes-itself-when-the-lead-moves`). [The fix](bugs/voters-that-go-back-overwrite-the-others.md) remembers the false leader only in memory. It needs a mark on the replica's disk.
+- **A restore can take a rescued old member's history for the newest,** if that has skipped terms twice and archived last. [The fix](bugs/restore-takes-an-abandoned-history.md) ranks timelines by their terms.
+- **A refill that loops over an empty copy in the client drops the rows that came meanwhile.** It runs no insert, which is what [the fix](bugs/refill-from-an-empty-copy.md) goes by.
 
 ## Wrong answers
 
+- **`auto` and `local` reads go by their member's rights,** so a revoked role can read on one that is behind. [The fix](bugs/transaction-commits-by-a-revoked-right.md) covers their commits, and synchronized reads.
 - **From 17 on, `inactive_since` and the other new columns of `pg_replication_slots` are null** (K320, `alert-on-inactive-slots-never-fires-on-17`). `list_slots` fills only those of 15.
 
 ## Disks
