@@ -18,3 +18,5 @@
 
 **Independent attack.** The first version made a temporary type at each start, to see whether it got a version. That fired the database's event triggers, and one that logs DDL kept every restarted member down
 (`event-trigger-keeps-every-restarted-member-down.py`). Its test is `the_checks_of_a_start_fire_no_event_trigger`.
+
+The second version searched `bin_dir/postgres` for the option's name. Where that is a script that wraps the server, it refused a sound database. `a_commit_that_keeps_meeting_a_full_disk_is_not_taken_for_one_that_crashes_postgres`, which uses such a script, failed for it. The server now searches its own running program.

@@ -9,18 +9,21 @@ use std::os::unix::fs::MetadataExt;
 use interlock_link::Release;
 
 use super::Postgres;
-use crate::error::{Context, Error, Result, failed};
+use crate::error::{Error, Result, failed};
 use crate::storage::data_dir::PG;
-use crate::storage::files::{self, in_background};
+use crate::storage::files;
 
 const RELEASE_FILE: &str = "interlock_postgres_release";
 
-/// The option of a column that holds its version. A server that knows it has its name.
-const VERSION_OPTION: &[u8] = b"pg_attver";
-
-/// Whether any type has a version, which its values must bear. Releases before 15.20 write them without.
-const HAS_VERSIONED_TYPES: &str =
-    "SELECT EXISTS (SELECT FROM pg_attribute WHERE attoptions::text LIKE '%pg\\_attver=%')";
+/// Whether a type has a version that this server does not know. Releases before 15.20 write its values without.
+///
+/// A server that knows the option has its name in its program, which `bin_dir` may hold only a
+/// wrapper of. To try a type out would take DDL, which fires the database's event triggers.
+const HAS_UNKNOWN_VERSIONS: &str = "
+    SELECT CASE WHEN EXISTS (SELECT FROM pg_attribute WHERE attoptions::text LIKE '%pg\\_attver=%')
+        THEN position('pg_attver'::bytea IN pg_read_binary_file('/proc/self/exe')) = 0
+        ELSE false
+    END";
 
 impl Postgres {
     /// The release that would start now.
@@ -56,16 +59,7 @@ impl Postgres {
 
     /// Refuses a database that a later release has written without leaving that file, if it shows what is known to do harm.
     pub async fn check_versioned_types(&self, running: Release) -> Result<()> {
-        // To try a type out would take DDL, which fires the database's event triggers.
-        let path = self.installation.bin_dir.join("postgres");
-        let knows_versions = in_background(move || {
-            let program = fs::read(&path).on("read", &path)?;
-            Ok(program.windows(VERSION_OPTION.len()).any(|it| it == VERSION_OPTION))
-        });
-        if knows_versions.await? {
-            return Ok(());
-        }
-        let found = self.connect().await?.query_one(HAS_VERSIONED_TYPES, &[]).await;
+        let found = self.connect().await?.query_one(HAS_UNKNOWN_VERSIONS, &[]).await;
         match found.map_err(failed("check the versions of types"))?.get(0) {
             true => Err(too_old("a release of PostgreSQL that gives types versions", running)),
             false => Ok(()),
