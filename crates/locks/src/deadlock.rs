@@ -3,6 +3,9 @@
 //! A waiter points to the holders in its way. Only if there are none does it point to those ahead
 //! of it in the queue. A cycle through such an edge is broken by letting that waiter go first, as
 //! PostgreSQL reorders a queue. The same goes for a queue within a member. Any other is a deadlock.
+//!
+//! This runs on the thread that certifies. So a new wait's search has a constant number of steps, and a
+//! search among all waits a number that grows only with the waiters and the holders.
 
 use std::collections::BTreeMap;
 
@@ -10,11 +13,31 @@ use interlock_link::{Lock, LockMode, Sharing, TablePurpose};
 use interlock_writeset::{Key, LockOwner, MemberId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::components::components;
 use crate::protocol::LocalWait;
-use crate::table::{Blockers, Party, Table};
+use crate::table::{Party, Table, Walk};
 
 /// Edges of a cycle that its description names.
 const EDGES_DESCRIBED_MAX: usize = 16;
+
+/// Steps of the search from a new wait. A cycle that it misses is left to the next search among all waits.
+const NEW_WAIT_STEPS_MAX: usize = 256;
+
+/// Steps for each waiter and holder, after which a search among all waits leaves further cycles to the next.
+const STEPS_PER_NODE_MAX: usize = 64;
+
+/// Where a search may go, and how far.
+struct Bounds {
+    /// For each party that is in a cycle, a number that all in its cycles share. Without them it goes anywhere.
+    components: Option<FxHashMap<Party, usize>>,
+    steps_left: usize,
+}
+
+impl Bounds {
+    fn may_share_cycle(&self, one: Party, other: Party) -> bool {
+        self.components.as_ref().is_none_or(|it| it.get(&one) == it.get(&other))
+    }
+}
 
 /// The waits that count in one search.
 pub struct Graph {
@@ -65,25 +88,69 @@ impl Graph {
     /// One who waits for a table's users is the last choice of victim. Each of them may close a cycle with
     /// it, so it would never get a busy table. Otherwise the latest waiter is the first choice.
     pub fn break_all_cycles(&mut self, table: &mut Table) {
-        let mut waiters: Vec<_> = table.waiters_since(self.waits).collect();
+        let (components, nodes) = self.parties_in_cycles(table);
+        let waiters = table.waiters_since(self.waits).filter(|it| components.contains_key(it));
+        let mut waiters: Vec<_> = waiters.collect();
         waiters.sort_by_key(|&party| {
             let mode = table.wanted(party, self.waits).map(|it| it.mode);
             let is_for_users = party.owner.pid >= 0
                 && matches!(mode, Some(LockMode::Table(_, TablePurpose::AwaitHolders)));
             (is_for_users, std::cmp::Reverse(table.waiting_since(party)))
         });
+        let steps_left = NEW_WAIT_STEPS_MAX + STEPS_PER_NODE_MAX * nodes;
+        let mut bounds = Bounds { components: Some(components), steps_left };
         for party in waiters {
-            self.break_cycles_through(table, party);
+            self.break_cycles_within(table, party, &mut bounds);
         }
+    }
+
+    /// Returns [`Bounds::components`], and the size of the graph. That has a node for each party, and one for each
+    /// place in a list of blockers, which leads to its party and to the place before it.
+    fn parties_in_cycles(&self, table: &Table) -> (FxHashMap<Party, usize>, usize) {
+        let (blockers, mut nodes) = (table.blockers(), FxHashMap::default());
+        let local = || self.reported.iter().chain(&self.queued);
+        // One who waits for nobody is in no cycle.
+        for party in table.waiters_since(self.waits).chain(local().map(|it| *it.0)) {
+            let next = nodes.len();
+            nodes.entry(party).or_insert(next);
+        }
+        let (mut successors, mut starts) = (vec![Vec::new(); nodes.len()], Vec::new());
+        for list in &blockers.lists {
+            starts.push(successors.len());
+            for (place, party) in list.iter().enumerate() {
+                let before = (place > 0).then(|| successors.len() - 1);
+                successors.push(before.into_iter().chain(nodes.get(party).copied()).collect());
+            }
+        }
+        for party in table.waiters_since(self.waits) {
+            let (list, length) = blockers.waiters[&party];
+            successors[nodes[&party]].extend((length > 0).then(|| starts[list] + length - 1));
+        }
+        for (party, others) in local() {
+            successors[nodes[party]].extend(others.iter().filter_map(|it| nodes.get(it)));
+        }
+        let (component, mut sizes) = (components(&successors), vec![0; successors.len()]);
+        component[..nodes.len()].iter().for_each(|&it| sizes[it] += 1);
+        // A holder that wants a stronger mode is in its own list of blockers, which is no cycle.
+        let is_in_cycle =
+            |node: usize| sizes[component[node]] > 1 || successors[node].contains(&node);
+        let in_cycles = nodes.into_iter().filter(|it| is_in_cycle(it.1));
+        (in_cycles.map(|(party, node)| (party, component[node])).collect(), successors.len())
+    }
+
+    /// Looks near a party that has just begun to wait.
+    pub fn break_cycles_through(&mut self, table: &mut Table, start: Party) {
+        let mut bounds = Bounds { components: None, steps_left: NEW_WAIT_STEPS_MAX };
+        self.break_cycles_within(table, start, &mut bounds);
     }
 
     /// If there is a deadlock, `start` is its victim, but for two cases. A statement goes before a `COMMIT`,
     /// whose failure some drivers take for success. And one that a coarse fold keeps out goes before its
-    /// holder, who would otherwise never get through a busy table. If that is committing, one that waits at a statement
-    /// is preferred, since some drivers take a failed `COMMIT` for success.
-    pub fn break_cycles_through(&mut self, table: &mut Table, start: Party) {
-        while table.wanted(start, self.waits).is_some()
-            && let Some(mut cycle) = self.cycle_through(table, start)
+    /// holder, who would otherwise never get through a busy table.
+    fn break_cycles_within(&mut self, table: &mut Table, start: Party, bounds: &mut Bounds) {
+        while self.waits_in(table, start)
+            && bounds.steps_left > 0
+            && let Some(mut cycle) = self.cycle_through(table, start, bounds)
         {
             let is_queued = |(waiter, next): &(_, _)| {
                 self.queued.get(waiter).is_some_and(|it| it.contains(next))
@@ -102,7 +169,7 @@ impl Graph {
                 continue;
             }
             let only_queues =
-                |&&party: &&Party| matches!(self.blockers(table, party), Some(Blockers::Queue(_)));
+                |&&party: &&Party| self.waits_in(table, party) && table.only_queues(party);
             if let Some(&party) = cycle.iter().find(only_queues) {
                 table.promote(party);
                 continue;
@@ -132,16 +199,17 @@ impl Graph {
     /// somebody who cannot go on before the job ends. Nobody in such a cycle need wait in the table.
     pub fn jobs_in_cycles(&self, table: &Table) -> Vec<(Party, Key)> {
         let is_in_cycle = |&(&job, (_, workers)): &(&Party, &(Key, Vec<Party>))| {
-            let blockers = workers.iter().flat_map(|&worker| self.successors(table, worker));
+            let of_worker = |&worker| self.successors(table, worker, &mut Walk::default());
+            let blockers = workers.iter().flat_map(of_worker).flatten();
             // The edges between a job and its workers go both ways, and are no waits.
             let mut untried: Vec<_> =
                 blockers.filter(|it| !self.workers.contains_key(it)).collect();
-            let mut visited = FxHashSet::default();
+            let (mut visited, mut walk) = (FxHashSet::default(), Walk::default());
             while let Some(party) = untried.pop() {
                 if party == job {
                     return true;
                 } else if visited.insert(party) {
-                    untried.extend(self.successors(table, party));
+                    untried.extend(self.successors(table, party, &mut walk).flatten());
                 }
             }
             false
@@ -149,32 +217,50 @@ impl Graph {
         self.workers.iter().filter(is_in_cycle).map(|(&job, &(key, _))| (job, key)).collect()
     }
 
-    fn blockers(&self, table: &Table, party: Party) -> Option<Blockers> {
-        table.wanted(party, self.waits).map(|lock| table.blockers(party, lock))
+    fn waits_in(&self, table: &Table, party: Party) -> bool {
+        table.wanted(party, self.waits).is_some()
     }
 
-    fn successors(&self, table: &Table, party: Party) -> Vec<Party> {
-        let mut successors = match self.blockers(table, party) {
-            Some(Blockers::Holders(parties) | Blockers::Queue(parties)) => parties,
-            None => Vec::new(),
-        };
-        successors.extend(self.reported.get(&party).into_iter().flatten());
-        successors.extend(self.queued.get(&party).into_iter().flatten());
-        successors
+    /// See [`Table::blockers_of`].
+    fn successors<'a>(
+        &'a self,
+        table: &'a Table,
+        party: Party,
+        walk: &mut Walk,
+    ) -> impl Iterator<Item = Option<Party>> + use<'a> {
+        let local = [&self.queued, &self.reported].map(|it| it.get(&party)).into_iter().flatten();
+        let in_table = self.waits_in(table, party).then(|| table.blockers_of(party, walk));
+        local
+            .flat_map(|it| it.iter().rev().copied().map(Some))
+            .chain(in_table.into_iter().flatten())
     }
 
     /// A depth-first search. Each party of the result waits for the next, and the last for `start`.
-    fn cycle_through(&self, table: &Table, start: Party) -> Option<Vec<Party>> {
-        let mut visited = FxHashSet::default();
-        let mut path = vec![(start, self.successors(table, start))];
-        while let Some((_, untried)) = path.last_mut() {
-            match untried.pop() {
-                Some(next) if next == start => return Some(path.iter().map(|it| it.0).collect()),
-                Some(next) if visited.insert(next) => {
-                    path.push((next, self.successors(table, next)))
-                }
-                Some(_) => {}
-                None => drop(path.pop()),
+    ///
+    /// Within a component it runs to its end, so that each search among all waits breaks a cycle if there is one.
+    fn cycle_through(
+        &self,
+        table: &Table,
+        start: Party,
+        bounds: &mut Bounds,
+    ) -> Option<Vec<Party>> {
+        let (mut visited, mut walk) = (FxHashSet::default(), Walk::default());
+        let mut path = vec![(start, self.successors(table, start, &mut walk))];
+        while let Some((_, untried)) = path.last_mut()
+            && (bounds.steps_left > 0 || bounds.components.is_some())
+        {
+            bounds.steps_left = bounds.steps_left.saturating_sub(1);
+            let Some(next) = untried.next() else {
+                path.pop();
+                continue;
+            };
+            let Some(next) = next.filter(|&it| bounds.may_share_cycle(start, it)) else { continue };
+            if next == start {
+                return Some(path.iter().map(|it| it.0).collect());
+            } else if self.waits_in(table, next) && table.waits_for_holder(next, start) {
+                return Some(path.iter().map(|it| it.0).chain([next]).collect());
+            } else if visited.insert(next) {
+                path.push((next, self.successors(table, next, &mut walk)));
             }
         }
         None
@@ -203,13 +289,15 @@ fn steps(cycle: &[Party]) -> impl Iterator<Item = (Party, Party)> {
 #[cfg(test)]
 mod tests {
     use interlock_link::{
-        LocalTransaction, LockRequest, LockScope, TableMode, TableRequest, WaitPolicy, ticket,
+        LocalTransaction, LockRelease, LockRequest, LockScope, TableMode, TableRequest, WaitPolicy,
+        ticket,
     };
 
     use super::*;
     use crate::channel::Channel;
     use crate::everywhere::{Duties, Findings};
     use crate::protocol::{ToManager, ToProxy};
+    use crate::table::STEPS;
 
     const MEMBER: MemberId = MemberId(1);
     const SALE: Key = Key::from_hash(2);
@@ -291,5 +379,99 @@ mod tests {
             ),
             [CLOSER]
         );
+    }
+
+    const TRAIN: Key = Key::from_hash(6);
+
+    fn ask_for_train(table: &mut Table, pid: i32, number: u64, mode: LockMode) {
+        ask(table, pid, number, Lock { key: TRAIN, mode });
+    }
+
+    fn end(table: &mut Table, pid: i32) {
+        let (owner, scope, requests) = (owner(pid), LockScope::Transaction, 0..=u64::MAX);
+        table.release(MEMBER, &LockRelease { owner, scope, requests, is_barrier: false });
+    }
+
+    fn check_new_waits(table: &mut Table) {
+        while let Some(party) = table.unchecked.pop() {
+            Graph::new(u64::MAX).break_cycles_through(table, party);
+        }
+    }
+
+    fn victims(table: &Table) -> Vec<i32> {
+        let refused = table.decisions.iter().filter(|it| it.outcome.is_err());
+        refused.map(|it| it.party.owner.pid).collect()
+    }
+
+    /// Four times the parties may take five times the steps.
+    fn assert_is_linear(name: &str, stage: impl Fn(i32) -> Table, work: impl Fn(&mut Table, i32)) {
+        let [few, many] = [500, 2_000].map(|count| {
+            let (mut table, before) = (stage(count), STEPS.get());
+            work(&mut table, count);
+            STEPS.get() - before
+        });
+        assert!(many <= 5 * few, "{name} took {few} steps, and then {many}");
+    }
+
+    /// So many share a lock, and as many wait for it, each with a lock of its own in hand. Only the first
+    /// waiter wants it alone, unless it is on a row.
+    fn crowd(shared: LockMode, alone: LockMode, count: i32) -> Table {
+        let mut table = Table::default();
+        (1..=count).for_each(|pid| ask_for_train(&mut table, pid, 1, shared));
+        for pid in count + 1..=2 * count {
+            ask(&mut table, pid, 1, Lock { key: Key::from_hash(8 * pid as u64), ..SUBJECT });
+            let mode = if alone.is_on_row() || pid == count + 1 { alone } else { shared };
+            ask_for_train(&mut table, pid, 2, mode);
+        }
+        table
+    }
+
+    #[test]
+    fn the_work_for_a_crowd_of_waiters_grows_no_faster_than_the_crowd() {
+        let at_row = |count| crowd(LockMode::FOR_KEY_SHARE, LockMode::FOR_UPDATE, count);
+        let [shared, alone] = [Sharing::Shared, Sharing::Exclusive].map(LockMode::AllRows);
+        let at_table = |count| crowd(shared, alone, count);
+        for stage in [&at_row as &dyn Fn(i32) -> Table, &at_table] {
+            assert_is_linear("the search", stage, |table, _| {
+                Graph::new(u64::MAX).break_all_cycles(table);
+                assert_eq!(victims(table), []);
+            });
+            assert_is_linear("checking new waits", stage, |table, _| check_new_waits(table));
+            assert_is_linear("the listing", stage, |table, count| {
+                let waiters = table.list().filter(|it| !it.blocked_by.is_empty());
+                assert_eq!(waiters.count(), count as usize);
+            });
+        }
+        assert_is_linear("serving them", at_row, |table, count| {
+            (1..=2 * count).for_each(|pid| end(table, pid));
+            assert_eq!(table.decisions.len(), 3 * count as usize);
+        });
+    }
+
+    #[test]
+    fn one_search_ends_the_deadlocks_of_a_crowd_whose_every_holder_wants_the_row_alone() {
+        let stage = |count| {
+            let mut table = Table::default();
+            for (number, mode) in [(1, LockMode::FOR_KEY_SHARE), (2, LockMode::FOR_UPDATE)] {
+                (1..=count).for_each(|pid| ask_for_train(&mut table, pid, number, mode));
+            }
+            table
+        };
+        assert_is_linear("the search", stage, |table, count| {
+            Graph::new(u64::MAX).break_all_cycles(table);
+            assert_eq!(victims(table), Vec::from_iter((2..=count).rev()));
+        });
+    }
+
+    #[test]
+    fn a_cycle_that_is_too_long_for_a_new_waits_search_is_left_to_the_next_among_all() {
+        let (mut table, count) = (Table::default(), 2 * NEW_WAIT_STEPS_MAX as i32);
+        let lock = |pid: i32| Lock { key: Key::from_hash(2 * (pid % count) as u64), ..SUBJECT };
+        (1..=count).for_each(|pid| ask(&mut table, pid, 1, lock(pid)));
+        (1..=count).for_each(|pid| ask(&mut table, pid, 2, lock(pid + 1)));
+        check_new_waits(&mut table);
+        assert_eq!(victims(&table), []);
+        Graph::new(u64::MAX).break_all_cycles(&mut table);
+        assert_eq!(victims(&table), [count]);
     }
 }

@@ -8,6 +8,7 @@
 
 mod absences;
 mod channel;
+mod components;
 mod conditional;
 mod deadlock;
 mod everywhere;

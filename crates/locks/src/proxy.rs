@@ -119,6 +119,8 @@ pub struct Proxy<W> {
     channel: Channel<ToManager>,
     applied: Position,
     accounts: FxHashMap<LockOwner, Account<W>>,
+    /// For each process, which of the accounts last asked to wait for a row. Every waiter is looked up many times a second.
+    writers: FxHashMap<i32, LockOwner>,
     lock_count: usize,
     pending: Vec<Pending<W>>,
     /// Those who wait for [`ToProxy::Confirmed`], in order, and for a listing what has come of it.
@@ -150,6 +152,7 @@ impl<W> Proxy<W> {
             channel: Channel::default(),
             applied: Position::default(),
             accounts: FxHashMap::default(),
+            writers: FxHashMap::default(),
             lock_count: 0,
             pending: Vec::new(),
             confirmations: VecDeque::new(),
@@ -245,6 +248,7 @@ impl<W> Proxy<W> {
         for waiter in waiters.chain(self.pending.drain(..).map(|it| it.waiter)) {
             self.answers.push((waiter, LockAnswer::Refused(LockRefusal::Lost)));
         }
+        self.writers.retain(|_, owner| self.accounts.contains_key(owner));
         self.lock_count = 0;
     }
 
@@ -272,6 +276,9 @@ impl<W> Proxy<W> {
         self.channel.send(ToManager::Acquire(request.clone()));
         let owner = request.owner;
         self.losses.forget(owner);
+        if request.policy == WaitPolicy::Block && request.table.is_some() {
+            self.writers.insert(owner.pid, owner);
+        }
         self.accounts.entry(owner).or_default().open = Some((request, waiter));
     }
 
@@ -343,14 +350,22 @@ impl<W> Proxy<W> {
 
     /// The request of this process, if it waits to update or delete just one row, and not at its commit.
     pub fn awaited_write(&self, pid: i32) -> Option<AwaitedWrite> {
-        let (_, account) =
-            self.accounts.iter().find(|it| it.0.pid == pid && it.1.open.is_some())?;
+        let account = self.accounts.get(self.writers.get(&pid)?)?;
         let (request, _) = account.open.as_ref()?;
         let writes = |it: &&Lock| it.mode.is_row_write();
         let mut rows = request.locks.iter().filter(writes);
         let (row, table) = (rows.next()?.key, request.table?);
         (rows.next().is_none() && request.policy == WaitPolicy::Block && !request.is_for_commit)
             .then_some(AwaitedWrite { row, table, since: account.open_since })
+    }
+
+    /// Turns away the request of this process if that is still its wait, and says whether it was.
+    pub fn refuse_write(&mut self, pid: i32, awaited: AwaitedWrite, refusal: &LockRefusal) -> bool {
+        let waits = self.awaited_write(pid) == Some(awaited);
+        if waits {
+            self.refuse(self.writers[&pid], refusal);
+        }
+        waits
     }
 
     /// Turns away the open requests of transactions in lanes, whose owners have their clients' process ids.
@@ -360,15 +375,17 @@ impl<W> Proxy<W> {
 
     /// Turns away the open requests of the processes that are meant.
     pub fn refuse_waits(&mut self, is_meant: impl Fn(i32) -> bool, refusal: &LockRefusal) {
-        let meant = self.accounts.iter_mut().filter(|it| is_meant(it.0.pid));
-        let open: Vec<_> = meant.filter_map(|it| it.1.open.take()).collect();
-        for (LockRequest { owner, scope, number, .. }, waiter) in open {
-            let release =
-                LockRelease { owner, scope, requests: number..=number, is_barrier: false };
-            self.channel.send(ToManager::Release(release));
-            self.forget_if_idle(owner);
-            self.answers.push((waiter, LockAnswer::Refused(refusal.clone())));
-        }
+        let meant = self.accounts.keys().copied().filter(|it| is_meant(it.pid));
+        meant.collect::<Vec<_>>().into_iter().for_each(|owner| self.refuse(owner, refusal));
+    }
+
+    fn refuse(&mut self, owner: LockOwner, refusal: &LockRefusal) {
+        let open = self.accounts.get_mut(&owner).and_then(|it| it.open.take());
+        let Some((LockRequest { scope, number, .. }, waiter)) = open else { return };
+        let release = LockRelease { owner, scope, requests: number..=number, is_barrier: false };
+        self.channel.send(ToManager::Release(release));
+        self.forget_if_idle(owner);
+        self.answers.push((waiter, LockAnswer::Refused(refusal.clone())));
     }
 
     /// Whether the manager is known to have made this release already, so that nobody need wait for its word.
@@ -448,6 +465,9 @@ impl<W> Proxy<W> {
         };
         if self.accounts.get(&owner).is_some_and(is_idle) {
             self.accounts.remove(&owner);
+            if self.writers.get(&owner.pid) == Some(&owner) {
+                self.writers.remove(&owner.pid);
+            }
         }
     }
 

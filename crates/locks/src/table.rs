@@ -1,5 +1,7 @@
 //! The table of locks: who holds what, and who is next.
 
+mod blockers;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
 
@@ -10,6 +12,7 @@ use interlock_link::{
 use interlock_writeset::{Claim, Key, LockOwner, MemberId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+pub use self::blockers::Walk;
 use crate::everywhere::Requests;
 use crate::folds::{FoldId, Folds, screen_locks};
 use crate::modes::{Queue, claims_of, conflicts, queue_of};
@@ -75,7 +78,22 @@ fn is_on_rows(lock: Lock) -> bool {
 }
 
 fn is_in_the_way((one, its): (Party, LockMode), (other, mode): (Party, LockMode)) -> bool {
-    one != other && conflicts(its, mode) && !stands_aside(its)
+    blocks(its, mode) && one != other
+}
+
+/// Whether one who holds a lock in this mode, or is ahead in its queue, keeps another from it.
+fn blocks(its: LockMode, wanted: LockMode) -> bool {
+    count_step();
+    conflicts(its, wanted) && !stands_aside(its)
+}
+
+#[cfg(test)]
+thread_local!(pub static STEPS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
+
+/// Tells tests of a look at one holder or waiter.
+fn count_step() {
+    #[cfg(test)]
+    STEPS.set(STEPS.get() + 1);
 }
 
 /// Whether it only waits for a lock's present holders.
@@ -90,6 +108,8 @@ struct Entry {
     /// of a table may share one lock, so nothing here looks at all holders of a harmless mode.
     holders: Vec<(LockMode, FxHashMap<Party, u32>)>,
     queue: VecDeque<(Party, LockMode)>,
+    /// How many in the queue want each mode.
+    wanted: Vec<(LockMode, usize)>,
     /// For each waiter that stands aside, those of the holders that it found who are still there.
     found: FxHashMap<Party, FxHashSet<Party>>,
     /// The holder of a turn at the last look, if it had all its turns by then.
@@ -106,11 +126,23 @@ impl Entry {
     }
 
     fn conflicting_holders(&self, party: Party, mode: LockMode) -> impl Iterator<Item = Party> {
-        let rivals = self.holders.iter().filter(move |it| conflicts(mode, it.0));
-        let holders = rivals.flat_map(|(held, by)| by.keys().map(|&holder| (holder, *held)));
-        let holders = holders.filter(move |&it| is_in_the_way(it, (party, mode))).map(|it| it.0);
         let found = self.found.get(&party);
+        let holders = self.holders_against(mode).filter(move |&it| it != party);
         holders.filter(move |it| found.is_none_or(|found| found.contains(it)))
+    }
+
+    fn holders_against(&self, mode: LockMode) -> impl Iterator<Item = Party> {
+        self.holders_in(move |its| blocks(its, mode)).inspect(|_| count_step())
+    }
+
+    /// Whether the holders keep out every waiter, which takes no look at the queue. `is_waiting` says who is in it.
+    fn is_shut(&self, is_waiting: impl Fn(Party) -> bool) -> bool {
+        self.wanted.iter().all(|&(mode, _)| {
+            let mut holders = self.holders_against(mode);
+            // A sole holder is not in its own way.
+            let keeps_out = |first| !is_waiting(first) || holders.any(|it| it != first);
+            !stands_aside(mode) && self.holders_against(mode).next().is_some_and(keeps_out)
+        })
     }
 
     fn add_holder(&mut self, party: Party, mode: LockMode) {
@@ -136,16 +168,19 @@ impl Entry {
         }
     }
 
-    /// The waiters among the first `place` that a request must let go first. As in PostgreSQL, a
-    /// row lock that no holder is in the way of passes the queue, and so does a holder's upgrade.
+    /// As in PostgreSQL, a row lock that no holder is in the way of passes the queue, and so does a holder's upgrade.
+    fn passes_queue(&self, party: Party, mode: LockMode) -> bool {
+        mode.is_on_row() || stands_aside(mode) || self.is_held_by(party)
+    }
+
+    /// The waiters among the first `place` that a request must let go first.
     fn conflicting_waiters(
         &self,
         party: Party,
         mode: LockMode,
         place: usize,
     ) -> impl Iterator<Item = Party> {
-        let passes = mode.is_on_row() || stands_aside(mode) || self.is_held_by(party);
-        let ahead = self.queue.iter().take(if passes { 0 } else { place });
+        let ahead = self.queue.iter().take(if self.passes_queue(party, mode) { 0 } else { place });
         ahead.filter(move |&&it| is_in_the_way(it, (party, mode))).map(|it| it.0)
     }
 
@@ -172,6 +207,19 @@ impl Entry {
         let passes = mode == LockMode::PLACE && !std::mem::replace(&mut self.is_passed, true);
         let place = place.or(passes.then_some(0));
         self.queue.insert(place.unwrap_or_else(|| self.place_for(party, mode)), (party, mode));
+        match self.wanted.iter_mut().find(|it| it.0 == mode) {
+            Some((_, count)) => *count += 1,
+            None => self.wanted.push((mode, 1)),
+        }
+    }
+
+    fn dequeue(&mut self, place: usize) {
+        let (party, mode) = self.queue.remove(place).expect("it is in the queue");
+        self.found.remove(&party);
+        self.wanted.retain_mut(|(its, count)| {
+            *count -= usize::from(*its == mode);
+            *count > 0
+        });
     }
 
     fn is_held_by(&self, party: Party) -> bool {
@@ -206,13 +254,6 @@ struct Waiting {
     since: u64,
     /// That count when its request first had to wait.
     arrival: u64,
-}
-
-/// Whom a party waits for.
-pub enum Blockers {
-    Holders(Vec<Party>),
-    /// No holder is in its way, only the order of the queue.
-    Queue(Vec<Party>),
 }
 
 #[derive(Default)]
@@ -606,19 +647,6 @@ impl Table {
         holders.map(|it| it.member).filter(move |&it| it != party.member)
     }
 
-    /// Whom a party waits for that wants this lock.
-    pub fn blockers(&self, party: Party, lock: Lock) -> Blockers {
-        let entry = &self.entries[&resource(lock)];
-        let mut holders: Vec<_> = entry.conflicting_holders(party, lock.mode).collect();
-        holders.sort_unstable();
-        holders.dedup();
-        if !holders.is_empty() {
-            return Blockers::Holders(holders);
-        }
-        let place = entry.queue.iter().take_while(|it| it.0 != party).count();
-        Blockers::Queue(entry.conflicting_waiters(party, lock.mode, place).collect())
-    }
-
     pub fn holders(&self, lock: Lock) -> impl Iterator<Item = Party> {
         let entry = self.entries.get(&resource(lock));
         entry.into_iter().flat_map(move |it| it.holders_in(move |mode| mode == lock.mode))
@@ -632,16 +660,12 @@ impl Table {
             pid: party.owner.pid.abs(),
             lock,
             table,
-            blocked_by: blockers
-                .iter()
-                .take(BLOCKERS_LISTED_MAX)
-                .map(|it| (it.member, it.owner.pid.abs()))
-                .collect(),
+            blocked_by: blockers.iter().map(|it| (it.member, it.owner.pid.abs())).collect(),
         };
+        let all = self.blockers();
         let wanted = self.waiting.iter().map(move |(&party, waiting)| {
             let lock = waiting.request.locks[waiting.next];
-            let (Blockers::Holders(blockers) | Blockers::Queue(blockers)) =
-                self.blockers(party, lock);
+            let blockers = all.of(party).take(BLOCKERS_LISTED_MAX).collect();
             row(party, lock, waiting.request.table.or_else(|| self.table_of(party, lock)), blockers)
         });
         let held = self.held.iter().flat_map(move |(&party, held)| {
@@ -726,8 +750,12 @@ impl Table {
         let waiting = self.waiting.remove(&party)?;
         let wanted = resource(waiting.request.locks[waiting.next]);
         let entry = self.entries.entry(wanted).or_default();
-        entry.queue.retain(|it| it.0 != party);
-        entry.found.remove(&party);
+        // Mostly it is the first, whose time is up, or the last, who is a victim.
+        let length = entry.queue.len();
+        let mut places = (0..length).flat_map(|it| [it, length - 1 - it]);
+        entry.dequeue(
+            places.find(|&at| entry.queue[at].0 == party).expect("a waiter is in its queue"),
+        );
         self.changed.push(wanted);
         Some(waiting)
     }
@@ -784,7 +812,12 @@ impl Table {
         while let Some(changed) = self.changed.pop() {
             let mut place = 0;
             while let Some(entry) = self.entries.get_mut(&changed) {
-                let mut waiters = entry.queue.iter().enumerate().skip(place);
+                let is_waiting = |party| {
+                    let waiting = self.waiting.get(&party);
+                    waiting.is_some_and(|it| resource(it.request.locks[it.next]) == changed)
+                };
+                let from = if entry.is_shut(is_waiting) { entry.queue.len() } else { place };
+                let mut waiters = entry.queue.iter().enumerate().skip(from);
                 let found = waiters.find(|&(at, &(party, mode))| entry.admits(party, mode, at));
                 let Some((at, &(party, mode))) = found else {
                     if entry.holders.is_empty() && entry.queue.is_empty() {
@@ -792,9 +825,8 @@ impl Table {
                     }
                     break;
                 };
-                entry.queue.remove(at);
+                entry.dequeue(at);
                 entry.is_passed &= mode == LockMode::PLACE && !entry.queue.is_empty();
-                entry.found.remove(&party);
                 let waiting = self.waiting.remove(&party).expect("a party in a queue waits");
                 self.grant(party, waiting);
                 place = at;

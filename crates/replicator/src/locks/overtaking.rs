@@ -41,10 +41,6 @@ impl Replicator {
     fn refuse(&self, pid: i32, awaited: AwaitedWrite) -> bool {
         let message = "could not serialize access due to concurrent update".into();
         let refusal = LockRefusal::Failed { sqlstate: "40001".into(), message };
-        self.shared.locks.with(|proxy| {
-            let waits = proxy.awaited_write(pid) == Some(awaited);
-            proxy.refuse_waits(|it| waits && it == pid, &refusal);
-            waits
-        })
+        self.shared.locks.with(|proxy| proxy.refuse_write(pid, awaited, &refusal))
     }
 }
