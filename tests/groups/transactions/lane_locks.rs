@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use interlock_tests::{Group, Mode, Session, wait_until};
+use interlock_tests::{Group, Mode, Pending, Session, eventually, wait_until};
 
 use super::row_locks::blocked;
 
@@ -479,4 +479,65 @@ fn a_value_that_was_drawn_before_its_sequence_was_altered_fails_no_commit() {
             stage.ann.run("ALTER SEQUENCE sale_id_seq INCREMENT 1");
         }
     });
+}
+
+/// Has a crowd wait behind the holder of a new row, and newcomers join it while it is served. Returns what the
+/// first of those is told. A lane may turn any statement away, and then there may be no answer.
+fn join_a_crowd(group: &Group, seat: u32) -> Option<String> {
+    const CROWD: i64 = 600;
+    let hold = format!("SELECT buyer AS of_{seat} FROM seat WHERE id = {seat} FOR UPDATE");
+    let ask = || {
+        let session = group.session(1);
+        session.run("BEGIN");
+        (session.send(&hold), session)
+    };
+    let (holder, observer) = (group.session(1), group.superuser(1));
+    let waiters = || observer.number("SELECT count(*) FROM interlock.locks WHERE NOT granted");
+    holder.run(&format!("INSERT INTO seat VALUES ({seat})"));
+    holder.run("BEGIN");
+    holder.run(&hold);
+    let lacks_backends = || group.status(1).gateway.pool.queued > 0;
+    let mut crowd = Vec::new();
+    // A few at a time, so that a lane that is slow for a moment sends only those to backends.
+    for count in (5..=CROWD).step_by(5) {
+        crowd.extend((0..5).map(|_| ask()));
+        wait_until("they wait", || waiters() >= count || lacks_backends());
+        if lacks_backends() {
+            return None;
+        }
+    }
+    holder.run("ROLLBACK");
+
+    let mut newcomers = Vec::new();
+    let take_answered = |queue: &mut Vec<(Pending, Session)>| {
+        queue.iter().position(|it| it.0.is_answered()).map(|at| queue.remove(at))
+    };
+    // Newcomers keep it a crowd.
+    while !crowd.is_empty() {
+        let (answer, session) = eventually(|| take_answered(&mut crowd).ok_or("the row passes on"));
+        // Only the pool's queue may refuse one of them.
+        if let Err(error) = answer.wait() {
+            assert!(error.message.contains("backends"), "{error:?}");
+        }
+        session.run("ROLLBACK");
+        newcomers.push(ask());
+        if let Some((answer, _)) = take_answered(&mut newcomers) {
+            return answer
+                .wait()
+                .err()
+                .filter(|it| it.message.contains("one row"))
+                .map(|it| it.code);
+        }
+    }
+    None
+}
+
+#[test]
+fn a_crowd_behind_one_holder_is_served_and_a_newcomer_to_it_is_refused() {
+    let settings = ["clients.loops=1", "clients.shared_lane=true", "clients.force_lanes=true"];
+    let group = Group::found_in(Mode::Locking, 1, &settings, &[]);
+    group.run("CREATE TABLE seat (id int PRIMARY KEY, buyer text)");
+    let mut seats = 1..;
+    let answer = eventually(|| join_a_crowd(&group, seats.next().unwrap()).ok_or("no answer"));
+    assert_eq!(answer, "53000");
 }

@@ -57,6 +57,14 @@ impl RowQueue {
         self.patience.note_departure(waited, now);
     }
 
+    pub fn is_moving(&self, now: Duration) -> bool {
+        self.served > 0.0 && now < self.served_at + RATE_MEMORY
+    }
+
+    pub fn has_served_since(&self, time: Duration) -> bool {
+        self.served_at > time
+    }
+
     pub fn is_long(&self, now: Duration) -> bool {
         self.outlasts(LONG_WAIT, now)
     }

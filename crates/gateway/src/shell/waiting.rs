@@ -3,23 +3,29 @@
 //! What a client sends just before it says goodbye is served, as in PostgreSQL. But one that has waited
 //! for its answer and then hangs up has **given up**, and its transaction is dropped if it has not begun.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use interlock_writeset::Key;
+use tokio::time::timeout;
 
 use super::client::Client;
 use super::event_loop::EventLoop;
 use super::{Attachment, now};
 use crate::conversation::Need;
+use crate::hot::LockWaiter;
 use crate::pool::RoleId;
 use crate::{Limits, Overload};
 
-/// How often one that waits for a turn is held against its queue's limit.
+/// How often one that waits for a turn or a lock is held against its queue's limit.
 const CHECK_PERIOD: Duration = Duration::from_millis(250);
 
 /// A transaction that has queued this long for a row gets 53000 in any case.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
+
+/// A lane's statement counts among the waiters for a row's lock from this wait on.
+const BRIEF_LOCK_WAIT: Duration = Duration::from_millis(50);
 
 pub struct Wait {
     since: Duration,
@@ -35,6 +41,20 @@ pub struct RowTicket {
 impl Drop for RowTicket {
     fn drop(&mut self) {
         self.attachment.hot.with(|heat| heat.queue(self.key).leave());
+    }
+}
+
+/// Counts among those who wait for a row's lock until it is dropped.
+struct LockTicket {
+    attachment: Arc<Attachment>,
+    waiter: LockWaiter,
+    limits: Limits,
+    is_served: bool,
+}
+
+impl Drop for LockTicket {
+    fn drop(&mut self) {
+        self.attachment.lock_queues.lock().leave(&self.waiter, self.is_served, &self.limits, now());
     }
 }
 
@@ -104,6 +124,48 @@ impl Client<'_> {
                     return Overload::RowWait;
                 } else if may_refuse && is_refused(waited) {
                     return Overload::HotRow;
+                }
+            }
+        }
+    }
+
+    /// Awaits a lane's request for locks, among which are those that queue at `rows`. Gives it up if too many wait there.
+    pub(super) fn in_lock_queues<T, E, F, R>(
+        &self,
+        rows: R,
+        leaves_no_trace: bool,
+        request: F,
+    ) -> impl Future<Output = Option<Result<T, E>>> + use<T, E, F, R>
+    where
+        F: Future<Output = Result<T, E>>,
+        R: Iterator<Item = Key>,
+    {
+        let (attachment, limits) = (self.attachment.clone(), self.seat.home.shared.config.limits);
+        let (client, may_refuse) =
+            (self.seat.cancel_key().pid, leaves_no_trace && self.may_be_refused());
+        async move {
+            let mut request = pin!(request);
+            if let Ok(outcome) = timeout(BRIEF_LOCK_WAIT, &mut request).await {
+                return Some(outcome);
+            }
+            let waiter = attachment.lock_queues.lock().join(
+                rows.collect(),
+                client,
+                may_refuse,
+                &limits,
+                now(),
+            )?;
+            let mut ticket = LockTicket { attachment, waiter, limits, is_served: false };
+            loop {
+                if let Ok(outcome) = timeout(CHECK_PERIOD, &mut request).await {
+                    ticket.is_served = outcome.is_ok();
+                    return Some(outcome);
+                } else if ticket.attachment.lock_queues.lock().refuses(
+                    &mut ticket.waiter,
+                    &limits,
+                    now(),
+                ) {
+                    return None;
                 }
             }
         }

@@ -87,6 +87,8 @@ pub struct LockQuestion {
     /// The transaction's start, after which a commit is a rival.
     pub start: Position,
     pub has_passed_barrier: bool,
+    /// Whether its run has drawn from a sequence.
+    pub has_drawn: bool,
 }
 
 pub struct Locked {
@@ -148,6 +150,7 @@ impl Conversation {
             log_after: done.needs.log_after,
             start: done.position,
             has_passed_barrier,
+            has_drawn: !done.needs.drawn.is_empty(),
         })
     }
 

@@ -4,9 +4,10 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::task::Context;
 
-use interlock_link::{Grant, LockRefusal};
+use interlock_link::{Grant, LockRefusal, RowStrength};
 use interlock_replicator::{LaneLocks, Terms};
 
+use crate::Overload;
 use crate::conversation::{LockQuestion, Locked, Need};
 use crate::shell::client::Client;
 
@@ -78,20 +79,25 @@ impl Client<'_> {
     pub(super) async fn lock_for_lane(&mut self) -> bool {
         let Some((question, locks)) = self.take_lock_question() else { return false };
         let LockQuestion { lock_timeout, statement_timeout, log_after, .. } = question;
+        let terms = Terms::Wait { lock_timeout, statement_timeout, log_after };
+        // Those who share a row get it all at once.
+        let alone =
+            question.missing.iter().filter(|it| it.1.mode.is_on_row_from(RowStrength::NoKeyUpdate));
+        let request = acquire(&locks, &question, terms);
+        let grant = self.in_lock_queues(alone.map(|it| it.1.key), !question.has_drawn, request);
         let answer = async {
-            let grant = acquire(
-                &locks,
-                &question,
-                Terms::Wait { lock_timeout, statement_timeout, log_after },
-            )
-            .await?;
-            examine(&locks, &question, grant).await
+            Some(match grant.await? {
+                Ok(grant) => examine(&locks, &question, grant).await,
+                Err(refusal) => Err(refusal),
+            })
         };
         self.watch_for_overtaking(self.seat.mailbox.pid.get().map(|it| it.get()));
         let outcome = self.still_during(Need::Lane, Box::pin(answer)).await;
         self.overtaking = None;
-        let Some(outcome) = outcome else {
-            self.conversation.drop_held_back_result();
+        let Some(Some(outcome)) = outcome else {
+            if outcome.is_none() || !self.turn_away(Overload::HotRow) {
+                self.conversation.drop_held_back_result();
+            }
             return false;
         };
         self.heed_locks(&locks, outcome)
