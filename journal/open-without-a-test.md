@@ -30,7 +30,6 @@ and the fixes named here come of reading. The README's [known issues](../README.
 
 - **A user's table, view or type in the schema `interlock` keeps an upgraded group down,** if a later format takes its name, such as `lock_waits` (K338, `view-named-lock-waits-keeps-an-upgraded-group-down`).
   The migration fails at every start, and the old release refuses the directory. `FREE_NAMES` renames only functions, and should rename these too.
-- **A deadlock of a migration with `REINDEX CONCURRENTLY` goes unseen, and sales stop for 51 s** (K345, `migration-beside-a-reindex-stops-sales-ever-longer`). The deputy has no edge to the rebuild's later transactions, so only a timer ends it, which doubles at each try.
 - **A member that returns never catches up if the load comes in large commits** (K273, `returning-member-repeats-large-commits-one-at-a-time-and-never-catches-up`). While it recovers it applies jobs one at a time, where the others try 24 at once.
 - **With any slot, 25 small rows of an unpublished table stop all sales for 15 s** (`feed-prints-unpublished-rows-and-stops-all-sales`). Their JSON has numbers like `1e131000`, and every applier prints them as 3 GB of text
   (`RowRecorder::record`). Record the stored bytes, and let the reader print them.

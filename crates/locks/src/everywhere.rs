@@ -118,6 +118,8 @@ pub struct Findings {
     pub waiters: Vec<(LocalTransaction, Key, TableMode)>,
     /// The users that stand for jobs, each with the key that such a job holds as `Running`.
     pub jobs: Vec<(LocalTransaction, Key)>,
+    /// The users that stay until another has left, each with that other.
+    pub outlasting: Vec<(LocalTransaction, LocalTransaction)>,
 }
 
 /// How far a member has got with the manager's list.
@@ -144,6 +146,7 @@ pub struct Duties {
     users: BTreeMap<(Key, LocalTransaction), u64>,
     waiters: BTreeMap<(LocalTransaction, Key, TableMode), u64>,
     jobs: Vec<(LocalTransaction, Key)>,
+    outlasting: Vec<(LocalTransaction, LocalTransaction)>,
     victims: Vec<LocalTransaction>,
     last_number: u64,
 }
@@ -260,6 +263,7 @@ impl Duties {
         }
 
         self.jobs.clone_from(&found.jobs);
+        self.outlasting.clone_from(&found.outlasting);
 
         let waiters: BTreeSet<_> = found.waiters.iter().copied().collect();
         for ((waiter, ..), number) in self.waiters.extract_if(.., |it, _| !waiters.contains(it)) {
@@ -299,7 +303,11 @@ impl Duties {
         let users = self.users.keys().map(|it| (stand_in(it.1, Role::User), owner_of(it.1.pid)));
         let waiters =
             self.waiters.keys().map(|it| (owner_of(it.0.pid), stand_in(it.0, Role::Waiter)));
-        let edges = users.chain(waiters);
+        let outlasting = self
+            .outlasting
+            .iter()
+            .map(|it| (stand_in(it.0, Role::User), stand_in(it.1, Role::User)));
+        let edges = users.chain(waiters).chain(outlasting);
         let edges = edges.map(|(waiter, blocker)| LocalWait::Backend { waiter, blocker });
         let jobs = self.jobs.iter().flat_map(|&(user, key)| {
             let (blocker, tie) = stand_in_for_job(key);

@@ -200,3 +200,36 @@ fn a_lock_on_all_rows_lets_in_the_mode_that_it_passes() {
     migration.run("COMMIT");
     group.assert_identical();
 }
+
+/// Each try that closed the table on the rebuild would keep it closed for twice as long.
+#[test]
+fn a_lock_waits_with_its_table_open_through_all_transactions_of_a_concurrent_reindex() {
+    let group = start();
+    let (operator, observer) = (group.synchronized(1), group.superuser(1));
+    let await_rebuild_behind = |session: &Session| {
+        let pid = session.value("SELECT pg_backend_pid()");
+        let sql = format!(
+            "SELECT count(*) FROM pg_stat_activity WHERE {pid} = ANY (pg_blocking_pids(pid))"
+        );
+        wait_until("the rebuild waits", || observer.number(&sql) > 0);
+    };
+    let writer = begun(&group, 1, "SAVEPOINT in_a_backend; INSERT INTO train VALUES ('{1}')");
+    let rebuild = operator.send("REINDEX INDEX CONCURRENTLY by_stop");
+    await_rebuild_behind(&writer);
+    let migration = begun(&group, 2, "");
+    let lock = blocked(&group, &migration, "LOCK train");
+    let wait =
+        || observer.run("SELECT key FROM interlock.locks WHERE NOT granted AND member_id = 2");
+    let survey = wait();
+
+    let reader = begun(&group, 1, "SAVEPOINT in_a_backend; TABLE train");
+    writer.run("ROLLBACK");
+    await_rebuild_behind(&reader);
+    // For this, each deputy looks at the users of all its tables.
+    group.synchronized(2).run("BEGIN; LOCK sale; COMMIT");
+    assert_eq!((survey.len(), wait()), (1, survey));
+    reader.run("COMMIT");
+    lock.wait().unwrap();
+    migration.run("COMMIT");
+    rebuild.wait().unwrap();
+}

@@ -167,6 +167,9 @@ impl Deputy {
                     let user = LocalTransaction { pid: connection.pid(), number: duty.number };
                     let jobs = duty.slow_commits.iter().flat_map(Users::jobs);
                     findings.jobs.extend(jobs.map(|job| (user, job)));
+                    // In a closed table it also outlasts the users who have come since that answer.
+                    let others = users.iter().filter(|_| !duty.request.is_survey);
+                    findings.outlasting.extend(others.map(|&other| (user, other)));
                     users.push(user);
                 }
                 findings.users.insert(ticket, users);
