@@ -45,9 +45,6 @@ and the fixes named here come of reading. The README's [known issues](../README.
 
 - **On 18, a rival fails a `COMMIT` under a key `WITHOUT OVERLAPS`** (K339, `temporal-key-fails-a-commit`). An optimistic delete claims no old value of such a key, and so passes the buyer's lock.
 - **A row's holder that needs a backend gets `40001` after 6 s, if its own waiters fill the pool** (K270). [That deadline](bugs/holder-queues-behind-its-waiters.md) mended a hang. An edge for the pool in the search for deadlocks is left to try.
-- **An `UPDATE` of over 8,192 rows gives a sale a false `40P01`** (K349, `bulk-update-gives-a-sale-a-false-deadlock`). The lock manager is not told that the statement's wait for the whole table is optional.
-- **One `SKIP LOCKED` worker fails a bulk `DELETE` at every try** (K350, `skip-locked-deadlocks-a-bulk-delete`). It keeps its row while it waits for the table, and should give it back.
-- **A new leader deadlocks two loads of over 131,072 different rows** (K351, `new-leader-deadlocks-two-loads`). `Table::declare` enters every fold as coarse, without the rule of `Folds::next_to_coarsen`.
 - **A pg_cron job that meets a sale fails, and is not run again** (K356, `cron-job-is-lost-to-a-sale`). The scheduler's advisory lock pins its session, and a pinned session's work is never rerun.
 - **A planned restart fails 24 of 24 logins behind the shipped HAProxy** (K355, `planned-restart-turns-away-logins-behind-haproxy`). The member refuses logins on an open port before the balancer's checks have noticed. Close the port, or fail `/ready` sooner.
 - **After a load has ended, a member closes its only client as overloaded** (K357, `quiet-member-closes-its-only-client-as-overloaded`). `Balancer::should_close` asks for a queue only to begin closing, and should to go on.

@@ -7,7 +7,7 @@
 **Found by:** our own measurements of loads.
 
 **How it showed.** A transaction with over 4 million claims keeps all other writers off its largest tables while it commits, for 12 to 25 s, and their `COMMIT` cannot be canceled.
-One that takes locks does so from its 4 millionth lock on, or from its 131,072nd if the leader changes. No data is lost.
+One that takes locks does so from its 4 millionth lock on, or from its 2 millionth if the leader changes. No data is lost.
 
 **Cause.** The certifier and the lock manager tell a rival from a bystander by keys in memory, and that is bounded.
 

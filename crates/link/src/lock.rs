@@ -9,7 +9,7 @@ use std::time::Duration;
 use interlock_writeset::{Claim, HeldLocks, Key, LockOwner, MemberId, Position, Registration};
 use serde::{Deserialize, Serialize};
 
-use crate::LockMode;
+use crate::{LockMode, Sharing};
 
 /// The socket's name within PostgreSQL's `unix_socket_directories`.
 pub const LOCK_SOCKET_NAME: &str = "locks";
@@ -83,6 +83,15 @@ impl LockRequest {
     ) -> Self {
         let (table, is_for_commit, checks) = Default::default();
         Self { owner, number, scope, policy, locks, table, is_for_commit, checks }
+    }
+
+    /// Whether its owner can do without it: a place, or the try of a bulk statement for all rows. A request
+    /// that needs all rows names their table.
+    pub fn is_optional(&self) -> bool {
+        self.locks.iter().all(|it| match it.mode {
+            LockMode::AllRows(Sharing::Exclusive) => self.table.is_none(),
+            mode => mode == LockMode::PLACE,
+        })
     }
 }
 

@@ -160,11 +160,9 @@ impl Graph {
                 self.passes.push(waiter);
                 continue;
             }
-            let wants_place = |&&party: &&Party| {
-                table.wanted(party, self.waits).is_some_and(|it| it.mode == LockMode::PLACE)
-            };
-            // Its transaction has not begun, and can do without.
-            if let Some(&party) = cycle.iter().find(wants_place) {
+            let is_optional =
+                |&&party: &&Party| self.waits_in(table, party) && table.can_do_without(party);
+            if let Some(&party) = cycle.iter().find(is_optional) {
                 table.refuse(party, String::new());
                 continue;
             }
@@ -473,5 +471,57 @@ mod tests {
         assert_eq!(victims(&table), []);
         Graph::new(u64::MAX).break_all_cycles(&mut table);
         assert_eq!(victims(&table), [count]);
+    }
+
+    /// A bulk statement has a row and waits for all rows. A sale that has another row then wants that one.
+    #[test]
+    fn a_try_for_all_rows_gives_way_to_the_request_that_closes_its_cycle() {
+        let (bulk, sale) = (1, 2);
+        for (named_table, victim) in [(None, bulk), (Some(SALE), sale)] {
+            let mut table = Table::default();
+            let all_rows = |sharing| Lock { key: SALE, mode: LockMode::AllRows(sharing) };
+            ask(&mut table, sale, 1, all_rows(Sharing::Shared));
+            ask_for_train(&mut table, bulk, 1, LockMode::WRITE_NO_KEY);
+            let (scope, locks) = (LockScope::Transaction, vec![all_rows(Sharing::Exclusive)]);
+            let request = LockRequest::new(owner(bulk), 2, scope, WaitPolicy::Block, locks);
+            table.acquire(MEMBER, LockRequest { table: named_table, ..request });
+            ask_for_train(&mut table, sale, 2, LockMode::WRITE_NO_KEY);
+            check_new_waits(&mut table);
+            assert_eq!(victims(&table), [victim]);
+        }
+    }
+
+    #[test]
+    fn a_closer_has_an_edge_to_a_user_that_came_after_the_answer() {
+        let (mut table, mut duties) = (Table::default(), Duties::default());
+        let (mut sender, mut receiver) = (Channel::default(), Channel::<ToProxy>::default());
+        let (mode, ticket) = (TableMode::AccessExclusive, ticket(owner(CLOSER), 2));
+        let (member, tables) = (MEMBER, vec![(SALE, mode)]);
+        duties.add(TableRequest { ticket, member, owner: owner(CLOSER), is_survey: false, tables });
+        let verdicts = LocalTransaction { pid: 9, number: 1 };
+        let mut report = |table: &mut Table, number| {
+            let user = LocalTransaction { pid: USER, number };
+            let (users, outlasting) =
+                ([(ticket, vec![user, verdicts])].into(), vec![(verdicts, user)]);
+            duties.report(&Findings { users, outlasting, ..Findings::default() }, &mut sender);
+            for message in receiver.receive(sender.next_packet().unwrap()) {
+                match message {
+                    ToManager::Declare(owner, it) => table.declare(Party { member, owner }, it),
+                    ToManager::Release(release) => table.release(member, &release),
+                    _ => {}
+                }
+            }
+        };
+        ask(&mut table, CLOSER, 1, SUBJECT);
+        report(&mut table, 1);
+        let users = Lock { key: ticket, mode: LockMode::Table(mode, TablePurpose::AwaitHolders) };
+        ask(&mut table, CLOSER, 3, users);
+        report(&mut table, 2);
+        ask(&mut table, USER, 1, SUBJECT);
+
+        let mut graph = Graph::new(table.waits());
+        duties.waits(owner).into_iter().for_each(|wait| graph.add(&table, MEMBER, wait));
+        graph.break_all_cycles(&mut table);
+        assert_eq!(victims(&table), [USER]);
     }
 }

@@ -1,26 +1,57 @@
 //! Keeps any number of row locks in bounded memory. `README.md` has the argument.
 //!
-//! A *fold* stands for one transaction's older locks of one mode in one table. Its member remembers only
-//! that it is there, and the manager its bare keys. One that has lost those is *coarse*: it stands for every row.
+//! A *fold* stands for one transaction's older locks of one mode in one table. Only its bare keys are kept: by the
+//! manager, and by its member for the next manager. One that has lost those is *coarse*: it stands for every row.
 
 use interlock_changes::keys;
-use interlock_link::{Lock, LockMode, Thresholds};
-use interlock_writeset::Key;
+use interlock_link::{LOCKS_PER_REQUEST_MAX, Lock, LockMode, LockScope, Thresholds};
+use interlock_writeset::{Key, LockOwner};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::modes::conflicts;
-use crate::protocol::{Folding, Holding};
+use crate::protocol::{Folding, Holding, ToManager};
 use crate::table::Party;
 
 /// Keys of all folds, in under 80 MB. Past it the largest fold becomes coarse.
 const KEYS_MAX: usize = 4 << 20;
 
+/// Keys that a member keeps for the next manager, in 32 MB at most. Past it the largest fold drops them. Of two
+/// folds with more than this, one is coarse under the present manager too.
+pub const KEPT_KEYS_MAX: usize = KEYS_MAX / 2;
+
 /// A fold's keys are spread over so many sets, so that the manager never waits long for one to grow.
 const SHARDS: usize = 64;
 
-/// Folds half of the locks of one transaction's `holdings`, the most common kinds first. Returns what to
-/// tell the manager, and how many locks have gone.
-pub fn fold_half(holdings: &mut [Holding]) -> (Vec<Folding>, usize) {
+/// All keys of a fold, as its member keeps them.
+pub struct KeptFold {
+    table: Key,
+    mode: LockMode,
+    /// The request with which it ends.
+    pub number: u64,
+    pub keys: Vec<Key>,
+}
+
+impl KeptFold {
+    /// What enters it at a new manager. It must precede the holding that names it, which would enter it as coarse.
+    pub fn declaration(&self, owner: LockOwner) -> impl Iterator<Item = ToManager> {
+        let Self { table, mode, number, .. } = *self;
+        let folding = Folding { table, mode, first_request: number, last_request: number };
+        let declare = move |keys: &[Key]| {
+            let locks = keys.iter().map(|&key| Lock { key, mode }).collect();
+            let (scope, table, folds) = (LockScope::Transaction, Some(table), Vec::new());
+            ToManager::Declare(owner, Holding { number, scope, locks, table, folds })
+        };
+        // A manager of format 10 gives each key an entry until the next folding.
+        let fold = move || ToManager::Fold(owner, folding);
+        let parts =
+            self.keys.chunks(LOCKS_PER_REQUEST_MAX).flat_map(move |it| [declare(it), fold()]);
+        std::iter::once(fold()).chain(parts)
+    }
+}
+
+/// Folds half of the locks of one transaction's `holdings`, the most common kinds first. Their keys go to
+/// `kept`, unless their fold has dropped its own. Returns what to tell the manager, and how many locks have gone.
+pub fn fold_half(holdings: &mut [Holding], kept: &mut Vec<KeptFold>) -> (Vec<Folding>, usize) {
     let mut counts = std::collections::BTreeMap::<_, usize>::new();
     for holding in &*holdings {
         let Some(table) = holding.table else { continue };
@@ -35,16 +66,20 @@ pub fn fold_half(holdings: &mut [Holding]) -> (Vec<Folding>, usize) {
     while 2 * folded < all
         && let Some(((table, mode), count)) = counts.pop()
     {
-        let (mut first, mut last_request) = (None, 0);
+        let (mut first, mut last_request, mut keys) = (None, 0, Vec::with_capacity(count));
         for holding in holdings.iter_mut().filter(|it| it.table == Some(table)) {
-            let had_any = holding.locks.extract_if(.., |it| it.mode == mode).count() > 0;
+            keys.extend(holding.locks.extract_if(.., |it| it.mode == mode).map(|it| it.key));
             holding.locks.shrink_to_fit();
-            if first.is_none() && had_any && !holding.folds.contains(&mode) {
+            if first.is_none() && !keys.is_empty() && !holding.folds.contains(&mode) {
                 holding.folds.push(mode);
+                kept.push(KeptFold { table, mode, number: holding.number, keys: Vec::new() });
             }
             first = first.or(holding.folds.contains(&mode).then_some(holding.number));
             last_request = holding.number;
         }
+        let is_it =
+            |it: &&mut KeptFold| (it.table, it.mode, Some(it.number)) == (table, mode, first);
+        kept.iter_mut().filter(is_it).for_each(|it| it.keys.append(&mut keys));
         foldings.extend(first.map(|first_request| Folding {
             table,
             mode,
@@ -136,6 +171,10 @@ impl Folds {
             !it.is_coarse() && !self.closes(Some(table), it.id.party, it.id.mode)
         };
         all.filter(may_grow).map(|(table, it)| (it.len(), (table, it.id))).max().map(|it| it.1)
+    }
+
+    pub fn has(&self, table: Key, id: FoldId) -> bool {
+        self.of(Some(table)).any(|it| it.id == id)
     }
 
     fn find(&mut self, table: Key, id: FoldId) -> Option<&mut Fold> {

@@ -918,4 +918,52 @@ mod tests {
         manager.take(MEMBER, ToManager::Waits((2 * PROBE_TICKS).into(), vec![wait]));
         assert!(manager.table.decisions.last().is_some_and(|it| it.outcome.is_err()));
     }
+
+    /// Two owners take so many rows each, and the manager changes. Returns which of the next requests are
+    /// granted: each owner's for a further row, and a third's for a free row and for the first owner's first.
+    fn grants_after_take_over(rows: [u64; 2]) -> [bool; 4] {
+        let (proxy, manager, mut log, held) = holding_a_row();
+        // A transaction's locks are folded from 128 on, and a member keeps 2,048 keys.
+        let thresholds = Thresholds { halvings: 10 };
+        let mut proxy = proxy.with_thresholds(thresholds);
+        let (mut manager, mut number) = (manager.with_thresholds(thresholds), 0);
+        let mut ask = |proxy: &mut Proxy<()>, manager: &mut Manager, log: &_, pid, row: u64| {
+            number += 1;
+            let locks = vec![Lock { key: Key::from_hash(2 * row), mode: LockMode::UNIQUE_VALUE }];
+            let (scope, policy) = (LockScope::Transaction, WaitPolicy::Block);
+            let request = LockRequest::new(owner(pid), number, scope, policy, locks);
+            proxy.acquire(LockRequest { table: Some(Key::from_hash(1 << 40)), ..request }, ());
+            matches!(exchange(proxy, manager, log)[..], [LockAnswer::Granted(_)])
+        };
+        for (pid, first, count) in [(2, 10_000, rows[0]), (3, 20_000, rows[1])] {
+            assert!((first..first + count).all(|row| ask(
+                &mut proxy,
+                &mut manager,
+                &log,
+                pid,
+                row
+            )));
+        }
+        let (registration, from) = (held.registration, log.roster().epoch());
+        log.change_roster(MEMBER, RosterCommand::TakeOver { registration, from });
+        proxy.follow(log.roster());
+        proxy.set_applied(log.position());
+        SCREEN.take();
+        let mut manager = Manager::new(log.position(), log.roster()).with_thresholds(thresholds);
+        exchange(&mut proxy, &mut manager, &log);
+        assert!(manager.wants_read_index());
+        manager.date_releases(log.position());
+        [(2, 19_999), (3, 29_999), (4, 39_999), (5, 10_000)]
+            .map(|(pid, row)| ask(&mut proxy, &mut manager, &log, pid, row))
+    }
+
+    #[test]
+    fn under_a_new_manager_a_fold_keeps_out_just_whom_it_did() {
+        assert_eq!(grants_after_take_over([900, 900]), [true, true, true, false]);
+    }
+
+    #[test]
+    fn under_a_new_manager_loads_that_are_too_large_for_their_member_take_turns() {
+        assert_eq!(grants_after_take_over([1_900, 1_500]), [true, false, false, false]);
+    }
 }

@@ -13,7 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::channel::Channel;
 use crate::everywhere::{Duties, Findings, stand_in_for_job};
-use crate::folds::fold_half;
+use crate::folds::{KEPT_KEYS_MAX, KeptFold, fold_half};
 use crate::lost::Losses;
 use crate::protocol::{Body, Holding, LocalWait, Note, ToManager, ToProxy};
 
@@ -51,6 +51,7 @@ pub struct AwaitedWrite {
 /// What one owner holds and wants.
 struct Account<W> {
     holdings: Vec<Holding>,
+    folds: Vec<KeptFold>,
     lock_count: usize,
     /// How many of those the last folding left. The next waits for a quarter more, so that it is worth its search.
     left_unfolded: usize,
@@ -77,6 +78,7 @@ impl<W> Default for Account<W> {
     fn default() -> Self {
         Self {
             holdings: Vec::new(),
+            folds: Vec::new(),
             lock_count: 0,
             left_unfolded: 0,
             open: None,
@@ -209,7 +211,11 @@ impl<W> Proxy<W> {
         for (&owner, account) in &mut self.accounts {
             (account.confirmed_release, account.has_declared) = (None, true);
             let release = account.logged_release.as_ref();
-            let stands = |it: &&Holding| !release.is_some_and(|by| by.covers(it.scope, it.number));
+            let has_ended = |scope, number| release.is_some_and(|by| by.covers(scope, number));
+            let folds =
+                account.folds.iter().filter(|it| !has_ended(LockScope::Transaction, it.number));
+            folds.flat_map(|it| it.declaration(owner)).for_each(|it| self.channel.send(it));
+            let stands = |it: &&Holding| !has_ended(it.scope, it.number);
             // The new manager would not know whom a place is lent to, or whether that has used it.
             let is_place = |it: &Holding| it.locks.iter().any(|it| it.mode == LockMode::PLACE);
             for holding in account.holdings.iter().filter(stands).filter(|it| !is_place(it)) {
@@ -302,11 +308,26 @@ impl<W> Proxy<W> {
         // Those of a write set end before the running transaction's.
         let from = account.holdings.partition_point(|it| it.number <= account.last_kept);
         let to = account.holdings.len().saturating_sub(UNFOLDED_REQUESTS).max(from);
-        let (foldings, count) = fold_half(&mut account.holdings[from..to]);
+        let (foldings, count) = fold_half(&mut account.holdings[from..to], &mut account.folds);
         account.holdings.retain(|it| !it.locks.is_empty() || !it.folds.is_empty());
         (account.lock_count, account.left_unfolded) = (own - count, own - count);
         self.lock_count -= count;
         foldings.into_iter().for_each(|it| self.channel.send(ToManager::Fold(owner, it)));
+        self.bound_kept_folds();
+    }
+
+    fn bound_kept_folds(&mut self) {
+        let sizes = self.accounts.iter().flat_map(|(&owner, account)| {
+            account.folds.iter().map(move |it| (it.keys.len(), owner))
+        });
+        let mut sizes = Vec::from_iter(sizes);
+        sizes.sort_unstable();
+        while sizes.iter().map(|it| it.0).sum::<usize>() > self.thresholds.of(KEPT_KEYS_MAX)
+            && let Some((size, owner)) = sizes.pop()
+            && let Some(account) = self.accounts.get_mut(&owner)
+        {
+            account.folds.extract_if(.., |it| it.keys.len() == size).next();
+        }
     }
 
     /// Whether an owner holds or wants any lock.
@@ -399,6 +420,7 @@ impl<W> Proxy<W> {
         let Some(account) = self.accounts.get_mut(&release.owner) else { return };
         account.given_up.take_if(|number| release.covers(LockScope::Transaction, *number));
         let withdrawn = account.open.take_if(|(it, _)| release.covers(it.scope, it.number));
+        account.folds.retain(|it| !release.covers(LockScope::Transaction, it.number));
         let ended = account.holdings.extract_if(.., |it| release.covers(it.scope, it.number));
         let (has_ended_any, count) =
             ended.fold((false, 0), |(_, sum), it| (true, sum + it.locks.len()));

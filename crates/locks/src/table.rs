@@ -285,7 +285,15 @@ pub struct Table {
 impl Table {
     /// Enters what an earlier manager granted.
     pub fn declare(&mut self, party: Party, holding: Holding) {
-        let Holding { number, scope, locks, table, folds } = holding;
+        let Holding { number, scope, mut locks, table, folds } = holding;
+        // The keys of a fold come after the fold, and before any request could wait for them.
+        if let (Some(table), Some(&Lock { mode, .. })) = (table, locks.first())
+            && let id = (FoldId { party, number, mode })
+            && self.folds.has(table, id)
+        {
+            let keys = locks.extract_if(.., |it| it.mode == mode).map(|it| it.key);
+            self.folds.extend(table, id, &Vec::from_iter(keys));
+        }
         self.everywhere.add(party, number, &locks);
         for lock in locks {
             self.hold(party, Held { number, scope, lock, table });
@@ -362,6 +370,10 @@ impl Table {
             held.filter(|it| it.lock.key == wanted.key && conflicts(it.lock.mode, mode)).peekable();
         in_the_way.peek().is_some()
             && in_the_way.all(|it| ticket(closer.owner, it.number) == users.key)
+    }
+
+    pub fn can_do_without(&self, party: Party) -> bool {
+        self.waiting.get(&party).is_some_and(|it| it.request.is_optional())
     }
 
     pub fn is_committing(&self, party: Party) -> bool {

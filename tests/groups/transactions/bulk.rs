@@ -341,3 +341,31 @@ fn nothing_that_outlasts_a_rollback_is_done_while_a_lock_is_owed() {
         assert_eq!(bob.value("SELECT nextval('other'), pg_advisory_unlock(1)"), "1|t");
     });
 }
+
+#[test]
+fn a_request_that_skips_waits_for_a_bulk_statement_without_its_row() {
+    let group = Group::start_with(2, SMALL);
+    let cases = [
+        ("PRIMARY KEY", "SKIP LOCKED"),
+        ("PRIMARY KEY", "NOWAIT"),
+        ("", "SKIP LOCKED"),
+        ("", "NOWAIT"),
+    ];
+    for (key, clause) in cases {
+        group.run(&format!("DROP TABLE IF EXISTS seat; CREATE TABLE seat (id int {key})"));
+        group.run(&load(1, 2 * BULK));
+        let (clerk, worker) = (group.synchronized(1), group.synchronized(2));
+        let all_rows = "SELECT count(*) FROM interlock.locks WHERE mode = 'all rows' AND granted";
+        // A statement that has not got all rows within a second goes on without them.
+        wait_until("the clerk has all rows", || {
+            clerk.run("ROLLBACK");
+            clerk.run(&format!("BEGIN; DELETE FROM seat WHERE id <= {BULK}"));
+            worker.number(all_rows) > 0
+        });
+        let last = format!("SELECT id FROM seat WHERE id = {} FOR UPDATE {clause}", 2 * BULK);
+        let poll = blocked(&group, &worker, &last);
+        clerk.run("DELETE FROM seat");
+        clerk.run("ROLLBACK");
+        assert_eq!(poll.wait().unwrap(), [(2 * BULK).to_string()], "{clause}, with {key:?}");
+    }
+}

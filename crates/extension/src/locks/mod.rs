@@ -127,7 +127,7 @@ fn acquire_rows(
 }
 
 /// Like [`acquire`], for a lock that the transaction can do without. It gives up after `patience`,
-/// and rather than deadlock.
+/// and rather than deadlock. The manager knows such a request by [`LockRequest::is_optional`].
 pub fn acquire_within(lock: Lock, patience: Duration) -> Option<Grant> {
     match try_request(&[lock], LockScope::Transaction, WaitPolicy::Block, Some(patience)) {
         Ok((number, grant)) => {

@@ -531,6 +531,10 @@ fn all_rows(table: &Table) -> Lock {
     Lock { key: table.key, mode: LockMode::AllRows(Sharing::Exclusive) }
 }
 
+pub(super) fn some_rows(table: &Table) -> Lock {
+    Lock { key: table.key, mode: LockMode::AllRows(Sharing::Shared) }
+}
+
 pub fn mode_of(strength: Strength) -> LockMode {
     LockMode::Row(strength, RowPurpose::Hold)
 }
@@ -750,7 +754,7 @@ impl Needs {
     ) -> Outcome {
         // SAFETY: as the caller promises.
         let newest = || operation.row().map(|tid| unsafe { newest_version(relation, tid) });
-        let (mark, mut outcome, mut version) = (held::mark(), Outcome::Unasked, newest());
+        let (mut mark, mut outcome, mut version) = (held::mark(), Outcome::Unasked, newest());
         let mut has_awaited_removals = false;
         loop {
             // SAFETY: as the caller promises, and the statement's snapshot keeps newer versions.
@@ -816,6 +820,13 @@ impl Needs {
             if asked == Outcome::Refused
                 && self.locks.iter().all(|&lock| Some(lock) == shared || held::covers(lock))
             {
+                if self.table_lock(table).is_some() {
+                    // Whoever has all rows may yet ask for this one.
+                    held::release_since(mark);
+                    held::acquire(table.key, &mut vec![some_rows(table)], true);
+                    (mark, outcome, version) = (held::mark(), Outcome::Granted, newest());
+                    continue;
+                }
                 asked = held::acquire(table.key, &mut self.locks, true);
             }
             match asked {
@@ -862,8 +873,7 @@ impl Needs {
 
     /// The lock on the table that goes with that on the row, and keeps a bulk statement waiting.
     fn table_lock(&self, table: &Table) -> Option<Lock> {
-        (self.strength > Some(Strength::KeyShare))
-            .then_some(Lock { key: table.key, mode: LockMode::AllRows(Sharing::Shared) })
+        (self.strength > Some(Strength::KeyShare)).then(|| some_rows(table))
     }
 
     fn reset(&mut self) {

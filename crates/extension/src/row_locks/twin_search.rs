@@ -7,7 +7,7 @@ use pgrx::pg_sys::{self, ItemPointerData, QueryDesc, Relation};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::local;
-use super::rows::{is_outdated, mode_of};
+use super::rows::{is_outdated, mode_of, some_rows};
 use crate::data::keys::Strength;
 use crate::data::table::{Table, Tuple, Version, place_of};
 use crate::locks::{held, twins};
@@ -71,6 +71,12 @@ impl TwinSearch {
         }
         let query = running::query();
         let mark = held::mark();
+        // SAFETY: as the caller promises.
+        let table = unsafe { Table::of(relation) };
+        // It must not wait for this with a number in hand, which whoever has all rows may yet ask for.
+        if strength > Strength::KeyShare {
+            held::acquire(table.key, &mut vec![some_rows(&table)], true);
+        }
         let mut rows = SKIPPED.with(|skipped| skipped.remove(&(query, set))).unwrap_or_default();
         // A join or a rescan meets a row again. Only rows that came before it may stand in for it.
         let met = rows.iter().position(|&row| place_of(row) == place_of(tid));
@@ -87,20 +93,21 @@ impl TwinSearch {
             }
             skipped.insert((query, set), rows);
         });
-        // SAFETY: as the caller promises.
-        let table = unsafe { Table::of(relation) }.key;
         // The lower numbers were held when earlier rows asked, which may have been for a row that is gone.
         let requests = if gone > 0 { usize::MAX } else { 1 };
         let first_free = |mode| {
             let lock = |&number: &usize| Lock { key: keys::twin(set, number), mode };
             numbers.rchunks(LOCKS_PER_REQUEST_MAX).take(requests).find_map(|numbers| {
                 let locks: Vec<_> = numbers.iter().map(lock).collect();
-                held::acquire_first_free(table, &locks).map(|at| numbers[at])
+                held::acquire_first_free(table.key, &locks).map(|at| numbers[at])
             })
         };
         let mut number = first_free(mode_of(strength));
         if number.is_none() && strength == Strength::KeyShare && isolation::takes_write_locks() {
             number = first_free(LockMode::KEY_SHARE_AT_ONCE);
+        }
+        if number.is_none() {
+            held::release_since(mark);
         }
         Some(Self { query, set, end, number, mark, has_met_twins })
     }
