@@ -20,3 +20,5 @@
 (`event-trigger-keeps-every-restarted-member-down.py`). Its test is `the_checks_of_a_start_fire_no_event_trigger`.
 
 The second version searched `bin_dir/postgres` for the option's name. Where that is a script that wraps the server, it refused a sound database. `a_commit_that_keeps_meeting_a_full_disk_is_not_taken_for_one_that_crashes_postgres`, which uses such a script, failed for it. The server now searches its own running program.
+
+That check then was the first to connect, and took a damaged catalog for a passing trouble, so the member never fetched the database. `a_member_with_a_bad_page_in_its_catalog_fetches_the_database` showed it. All checks of a start now have their errors judged by one function.

@@ -364,8 +364,7 @@ impl Supervisor {
                     Trouble::Database(failure.to_string())
                 }
                 Ok(failure) => replicator_trouble(&failure),
-                Err(Error::Unsound(reason)) => Trouble::Doubtful(reason),
-                Err(error) => Trouble::Passing(error.to_string()),
+                Err(error) => check_trouble(error),
             },
         })
     }
@@ -403,9 +402,7 @@ impl Supervisor {
             member.postgres.check_versioned_types(release).await
         };
         tokio::select! {
-            checked = checks => {
-                checked.map_err(|error| Trouble::Passing(error.to_string()))
-            }
+            checked = checks => checked.map_err(check_trouble),
             hang = watch_for_hang(&member.postgres, silent) => Err(Trouble::Hang(hang)),
         }?;
         self.server.as_ref().expect("PostgreSQL has started").keeper.follow_pages();
@@ -509,6 +506,14 @@ async fn hand_over(member: &Member) {
         && !member.others().is_empty()
     {
         let _ = timeout(HAND_OVER_WAIT_MAX, peer.hand_over(None)).await;
+    }
+}
+
+/// What to make of a failed check of the running database.
+fn check_trouble(error: Error) -> Trouble {
+    match error {
+        Error::Unsound(reason) => Trouble::Doubtful(reason),
+        error => Trouble::Passing(error.to_string()),
     }
 }
 
