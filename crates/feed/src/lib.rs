@@ -13,12 +13,14 @@ mod reader;
 pub mod record;
 mod recorder;
 pub mod table;
+mod xid;
 
 use interlock_writeset::codec::Malformed;
 pub use lsn::Lsn;
 pub use plugins::{Message, Options, check_plugin};
 pub use reader::{Database, Reader};
 pub use recorder::Recorder;
+pub use xid::full_xid;
 
 /// An error for the consumer.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

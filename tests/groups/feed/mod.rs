@@ -13,6 +13,7 @@ mod protocol;
 mod publications;
 mod random;
 mod slots;
+mod snapshots;
 mod subscriptions;
 
 use interlock_tests::requests::{CopyData, CopyDone, query};

@@ -10,14 +10,21 @@ fn create_slot(session: &Session, plugin: &str) {
 }
 
 #[test]
-fn a_sale_after_a_snapshot_has_an_id_in_the_feed_that_the_snapshot_lacks() {
+fn a_superuser_gets_a_snapshot_beside_a_slot() {
     let group = Group::start(1);
     let consumer = group.superuser(1);
+    create_slot(&consumer, "test_decoding");
+    let answer = consumer.try_run("SELECT pg_current_snapshot()");
+    expect_open("feed-ids-do-not-fit-snapshots", answer.is_err_and(|it| it.code == "0A000"));
+}
+
+#[test]
+fn a_sale_after_any_roles_snapshot_has_an_id_in_the_feed_that_the_snapshot_lacks() {
+    let group = Group::start(1);
+    let (consumer, copier) = (group.superuser(1), group.session(1));
     consumer.run(BOOKING);
     create_slot(&consumer, "test_decoding");
-    consumer.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
-    let oldest_unseen = consumer.number("SELECT pg_snapshot_xmin(pg_current_snapshot())");
-    consumer.run("COMMIT");
+    let oldest_unseen = copier.number("SELECT pg_snapshot_xmin(pg_current_snapshot())");
     consumer.run("INSERT INTO booking VALUES (1)");
     let sale = consumer.number(
         "SELECT xid FROM pg_logical_slot_get_changes('copy', NULL, NULL) WHERE data ^@ 'table'",

@@ -123,8 +123,7 @@ fn lsn_datum(position: Position) -> Option<Datum> {
 
 /// Checks that the caller may use slots, and brings this member's up to date.
 fn before_using_slots() {
-    // SAFETY: a transaction is running.
-    if unsafe { !pg_sys::superuser() && !pg_sys::has_rolreplication(pg_sys::GetUserId()) } {
+    if !super::may_use_slots() {
         let message = "must be superuser or replication role to use replication slots";
         fail(ERRCODE_INSUFFICIENT_PRIVILEGE, message);
     }

@@ -11,12 +11,13 @@ mod requests;
 pub mod rows;
 pub mod slot_table;
 mod slots;
+pub mod snapshots;
 mod store;
 pub mod taken;
 
 pub use functions::install;
 use interlock_changes::schema::Name;
-use pgrx::PgRelation;
+use pgrx::{PgRelation, pg_sys};
 
 use crate::pg::catalog;
 use crate::pg::error::fail_with;
@@ -25,6 +26,11 @@ use crate::pg::error::fail_with;
 pub fn before_commit(is_handed_off: bool) {
     publications::before_commit();
     taken::before_commit(is_handed_off);
+}
+
+fn may_use_slots() -> bool {
+    // SAFETY: a transaction is running.
+    unsafe { pg_sys::superuser() || pg_sys::has_rolreplication(pg_sys::GetUserId()) }
 }
 
 fn open_own(relation: &str, lock: u32) -> PgRelation {

@@ -16,10 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::record::{Action, Row};
 use crate::table::Table;
-use crate::{Database, Error, Lsn, Result};
-
-/// PostgreSQL gives no transaction a lower id.
-const FIRST_XID: u64 = 3;
+use crate::{Database, Error, Lsn, Result, full_xid};
 
 type Start = fn(&mut Options) -> Result<Box<dyn Plugin>>;
 
@@ -107,7 +104,7 @@ pub struct Transaction {
 impl Transaction {
     /// An id that is the same on every member, and wraps around as PostgreSQL's do.
     pub fn xid(&self) -> u32 {
-        (self.position.0 % ((1 << u32::BITS) - FIRST_XID) + FIRST_XID) as u32
+        full_xid(self.position) as u32
     }
 
     pub fn commit(&self) -> Lsn {

@@ -1,4 +1,5 @@
-//! Wraps the functions that give transaction ids and snapshots. The feed wraps those for WAL positions.
+//! Wraps the functions that give transaction ids and snapshots. The feed wraps those for WAL positions,
+//! and has snapshots of its own.
 //!
 //! Monitoring may call them. [`local_values`] refuses them to a transaction that writes.
 
@@ -9,6 +10,7 @@ use super::Builtin;
 use crate::capture::convoy;
 use crate::capture::transaction::statement::is_planning;
 use crate::capture::transaction::{local_values, workers};
+use crate::feed::snapshots;
 use crate::pg::tree::Tree;
 
 /// Stands in a call's `location` if its result is only compared with `xmin`. To PostgreSQL any
@@ -16,14 +18,14 @@ use crate::pg::tree::Tree;
 pub(super) const ONLY_COMPARED: i32 = -2;
 
 macro_rules! wrappers {
-    ($($oid:ident $function:ident $name:literal)*) => {
+    ($($oid:ident $function:path, $name:literal)*) => {
         &[$((pg_sys::$oid, {
             #[pg_guard]
             unsafe extern "C-unwind" fn wrapper(call: FunctionCallInfo) -> Datum {
                 // SAFETY: PostgreSQL made the call record.
                 unsafe {
                     before_call(call, $name);
-                    pg_sys::$function(call)
+                    $function(call)
                 }
             }
             wrapper
@@ -32,12 +34,12 @@ macro_rules! wrappers {
 }
 
 pub(super) const WRAPPERS: &[(u32, Builtin)] = wrappers! {
-    F_PG_CURRENT_XACT_ID pg_current_xact_id "pg_current_xact_id"
-    F_TXID_CURRENT pg_current_xact_id "txid_current"
-    F_PG_CURRENT_XACT_ID_IF_ASSIGNED pg_current_xact_id_if_assigned "pg_current_xact_id_if_assigned"
-    F_TXID_CURRENT_IF_ASSIGNED pg_current_xact_id_if_assigned "txid_current_if_assigned"
-    F_PG_CURRENT_SNAPSHOT pg_current_snapshot "pg_current_snapshot"
-    F_TXID_CURRENT_SNAPSHOT pg_current_snapshot "txid_current_snapshot"
+    F_PG_CURRENT_XACT_ID pg_sys::pg_current_xact_id, "pg_current_xact_id"
+    F_TXID_CURRENT pg_sys::pg_current_xact_id, "txid_current"
+    F_PG_CURRENT_XACT_ID_IF_ASSIGNED pg_sys::pg_current_xact_id_if_assigned, "pg_current_xact_id_if_assigned"
+    F_TXID_CURRENT_IF_ASSIGNED pg_sys::pg_current_xact_id_if_assigned, "txid_current_if_assigned"
+    F_PG_CURRENT_SNAPSHOT snapshots::current, "pg_current_snapshot"
+    F_TXID_CURRENT_SNAPSHOT snapshots::current, "txid_current_snapshot"
 };
 
 const WAL_POSITIONS: [u32; 3] = [
