@@ -19,3 +19,6 @@
 **Tried and failed.** Only letting the order through. One that names all voters counts as carried out, so the member stayed expelled.
 
 **Rejected.** Having `eject` apply the log. That would be a second applier, with its own rules for jobs and voided commits.
+
+**Independent attack.** The manual first told the operator to name only that member as a survivor. If it was behind, it then expelled the voters that had the last commits, and `eject` saved none of 50 bookings
+(`rescue-by-the-manual-expels-the-members-that-have-the-lost-commits.py`). The step now names all old voters. `an_old_site_is_ejected_with_the_commits_that_its_member_which_met_the_new_one_has_missed` follows it.

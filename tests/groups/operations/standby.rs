@@ -257,6 +257,32 @@ fn a_member_without_a_quorum_stops_no_other() {
 }
 
 #[test]
+fn an_old_site_is_ejected_with_the_commits_that_its_member_which_met_the_new_one_has_missed() {
+    let group = sites(3, 1);
+    group.partition(&[1, 2, 3]);
+    group.wait_for_state(4, State::Minority);
+    group.kill(1);
+    eventually(|| {
+        group.try_session(2)?.try_run("INSERT INTO seat VALUES (2, 'lost') ON CONFLICT DO NOTHING")
+    });
+    [2, 3].into_iter().for_each(|id| group.kill(id));
+    take_over(&group, 4, "4").succeeds();
+    group.wait_online(&[4]);
+    group.heal();
+    group.restart(1);
+    wait_until("it has met the new site", || group.log(1).contains("gone on without"));
+    [1, 4].into_iter().for_each(|id| group.stop(id));
+
+    group.operate(1, &["recover", "--survivors", "1,2,3", "--accept-loss"]).succeeds();
+    [1, 2, 3].into_iter().for_each(|id| group.restart(id));
+    group.assert_identical_on(&[1, 2, 3]);
+    group.stop(1);
+    group.operate(1, &["eject"]).succeeds();
+    let (_plain, session) = super::eject::serve(&group, &group.data_dir(1).join("pg"));
+    assert_eq!(session.value("SELECT buyer FROM seat WHERE id = 2"), "lost");
+}
+
+#[test]
 fn an_old_site_that_has_crashed_and_met_the_new_one_is_ejected_with_its_last_commit() {
     for voters in [1, 3] {
         let group = sites(voters, 1);
