@@ -205,6 +205,22 @@ fn with_locking_on_a_refill_commits_only_if_its_copy_is_current() {
 }
 
 #[test]
+fn with_locking_on_no_refill_drops_a_sale_that_came_after_a_query_that_only_locked() {
+    let group = Group::in_mode(Mode::Default, 2);
+    set_locking(&group, "on");
+    let admin = group.session(2);
+    admin.run(KEYED);
+    for look in ["SELECT 1 FROM quota FOR UPDATE", "SELECT FROM quota FOR KEY SHARE"] {
+        admin.run("TRUNCATE quota");
+        assert!(admin.run(&format!("BEGIN; {look}")).is_empty());
+        group.run("INSERT INTO quota (sold) VALUES (1)");
+        admin.fails("TRUNCATE quota; INSERT INTO quota (sold) VALUES (0)", "40001");
+        admin.run("ROLLBACK");
+        assert_eq!(admin.run("SELECT sold FROM quota"), ["1"]);
+    }
+}
+
+#[test]
 fn a_loader_that_reads_nothing_refills_a_busy_partition() {
     let group = Group::in_mode(Mode::Default, 2);
     let table =

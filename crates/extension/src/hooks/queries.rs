@@ -342,6 +342,8 @@ hook!(
         if plan.commandType == pg_sys::CmdType::CMD_SELECT && !plan.hasModifyingCTE {
             #[lane(skips = Gateway)]
             rethrow::hook(locks::spare::after_query);
+            #[lane(skips = NoState)]
+            rethrow::hook(locks::lineage::after_query);
             #[lane(skips = Gateway)]
             rethrow::hook(locks::first_writer::check);
         }

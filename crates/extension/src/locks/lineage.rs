@@ -9,7 +9,7 @@ use pgrx::pg_sys::{self, Oid};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::capture::transaction::snapshot;
-use crate::data::last_change;
+use crate::data::{last_change, position};
 use crate::pg::catalog::{self, Class};
 use crate::pg::lifetime::PerTransaction;
 use crate::pg::{compat, isolation, tree};
@@ -25,16 +25,23 @@ static FIRST: PerTransaction<FxHashMap<Oid, Lineage>> =
 static IS_READ: PerTransaction<FxHashMap<Oid, bool>> =
     PerTransaction::cleared_by(FxHashMap::with_hasher(FxBuildHasher), |all| *all = <_>::default());
 
-/// With locking on, the tables whose rows it has only locked, without reading a column.
-static ONLY_LOCKED: PerTransaction<Vec<Oid>> = PerTransaction::cleared_by(Vec::new(), Vec::clear);
+/// With locking on, the tables whose rows it has only locked, without reading a column. Each has the
+/// position at which the first such query ended.
+static ONLY_LOCKED: PerTransaction<Vec<(Oid, Option<Position>)>> =
+    PerTransaction::cleared_by(Vec::new(), Vec::clear);
 
-/// Whether the transaction can have no copy of this table, although it has used it.
-pub fn is_only_locked(table: Oid) -> bool {
-    ONLY_LOCKED.with(|all| all.contains(&table))
+/// Such a query has learned no value that the writers for which it waited could have outdated.
+pub fn only_locked_at(table: Oid) -> Option<Position> {
+    ONLY_LOCKED.with(|all| all.iter().find(|it| it.0 == table)?.1)
 }
 
 pub fn note_read(table: Oid) {
-    ONLY_LOCKED.with(|all| all.retain(|&it| it != table));
+    ONLY_LOCKED.with(|all| all.retain(|it| it.0 != table));
+}
+
+pub fn after_query() {
+    ONLY_LOCKED
+        .with(|all| all.iter_mut().for_each(|it| _ = it.1.get_or_insert_with(position::newest)));
 }
 
 /// Comes before the plan's relations count as used.
@@ -47,7 +54,7 @@ pub fn note_plan(plan: &pg_sys::PlannedStmt) {
                 && compat::selected_columns(plan, entry).is_null()
         };
         let first = entries().filter(only_locks).filter(|it| !snapshot::has_planned(it.relid));
-        ONLY_LOCKED.with(|all| all.extend(first.map(|it| it.relid)));
+        ONLY_LOCKED.with(|all| all.extend(first.map(|it| (it.relid, None))));
         entries().filter(|it| !only_locks(it)).for_each(|it| note_read(it.relid));
     }
     let entries = tree::all::<pg_sys::RangeTblEntry>(plan.rtable);

@@ -68,8 +68,9 @@ pub fn note_emptied(table: Oid) {
     // The start may have moved past commits to partitions that no plan has named.
     let start = (is_used && isolation::first_writer_wins()).then(start::position);
     let used_at = start.into_iter().chain(first_use(table)).min();
-    let may_have_copy = lineage::used_through(table) != [table] || !lineage::is_only_locked(table);
-    refills::note_emptied(table, used_at.filter(|_| may_have_copy));
+    let locked_at =
+        lineage::only_locked_at(table).filter(|_| lineage::used_through(table) == [table]);
+    refills::note_emptied(table, locked_at.or(used_at));
 }
 
 /// Checks the tables that a statement has dropped, renamed or parted from a parent, or in which it has
