@@ -13,9 +13,12 @@ and the fixes named here come of reading. The README's [known issues](../README.
 - **A replica that has warned of voters that went back later copies their data** (`warning-replica-wipes-itself-when-the-lead-moves`). [The fix](bugs/voters-that-go-back-overwrite-the-others.md) remembers the false leader only in memory. It needs a mark on the replica's disk.
 - **A restore can take a rescued old member's history for the newest,** if that has skipped terms twice and archived last. [The fix](bugs/restore-takes-an-abandoned-history.md) ranks timelines by their terms.
 - **A refill that loops over an empty copy in the client drops the rows that came meanwhile.** It runs no insert, which is what [the fix](bugs/refill-from-an-empty-copy.md) goes by.
+- **An old member that is rescued without all its voters is never expelled again** (`rescued-member-sells-beside-the-new-site`). Its forced recovery gives it as many as the new site has, so both sell once they meet.
 
 ## Wrong answers
 
+- **A block with one snapshot finds a swapped table empty,** behind a view, in a partition of another schema, or further down the search path (`swap-behind-a-view-or-a-search-path-shows-an-empty-table`). PostgreSQL does too.
+  [The fix](bugs/snapshot-finds-a-swapped-table-empty.md) wants the renamed schema and the changed rows on one relation.
 - **`auto` and `local` reads go by their member's rights,** so a revoked role can read on one that is behind. [The fix](bugs/transaction-commits-by-a-revoked-right.md) covers their commits, and synchronized reads.
 - **From 17 on, `inactive_since` and the other new columns of `pg_replication_slots` are null** (K320, `alert-on-inactive-slots-never-fires-on-17`). `list_slots` fills only those of 15.
 

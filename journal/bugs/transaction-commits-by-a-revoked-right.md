@@ -28,3 +28,6 @@ The keys are new, but no format is: a member of 0.2.0 certifies them, and only i
 **What is left.** An `auto` or `local` read goes by the rights that its member has, as by its rows. The exempt write tells its row count. A later statement of a query string with one snapshot can read by a right that was revoked after the string was sent.
 
 **Independent attack.** `ALTER GROUP ... DROP USER` claimed the group and not its member, and a change to a `SECURITY DEFINER` function claimed nobody. A revoke without effect, which any role can send, claimed every role. All three are mended, and in the tests.
+
+**A second attack** had a revoked `auto` session drop a unique index `CONCURRENTLY`, and take a slot's changes (`revoked-role-drops-a-unique-index-or-a-slot.py`). Both commit apart from the transaction, and so made no claim.
+They need the group anyway, so the three `CONCURRENTLY` forms that change the schema, and the functions of slots, now check the right behind a barrier. The test is `nothing_commits_apart_from_its_transaction_by_a_revoked_right`.

@@ -15,7 +15,7 @@ fn a_consumers_snapshot_has_exactly_the_feeds_transactions_whose_rows_it_sees() 
     let group = Group::start(2);
     let root = group.superuser(1);
     root.run(&format!(
-        "{BOOKING}; CREATE ROLE loader REPLICATION; GRANT SELECT ON booking TO loader"
+        "{BOOKING}; CREATE ROLE loader REPLICATION; GRANT SELECT ON booking TO PUBLIC"
     ));
     create_slot(&root, "warehouse", "test_decoding");
     let sell = |id: u32| root.run(&format!("INSERT INTO booking VALUES ({id})"));

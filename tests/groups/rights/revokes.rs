@@ -242,6 +242,86 @@ fn a_role_that_was_taken_behind_a_barrier_fails_no_commit_and_no_reset() {
 }
 
 #[test]
+fn a_role_that_a_function_has_taken_fails_no_commit_once_a_barrier_has_vouched_for_it() {
+    let group = Group::start(2);
+    let operator = group.superuser(1);
+    let cast = format!(
+        "{CAST}; {MEMBERSHIP};
+         CREATE FUNCTION become() RETURNS void LANGUAGE plpgsql
+             AS $$BEGIN PERFORM set_config('role', 'cashier_#', true); END$$"
+    );
+    operator.run(&cast.replace('#', "0"));
+    let clerk = Session::connect(&group.url_as(2, "clerk_0", "p")).unwrap();
+    for (row, after) in ["SELECT", "SELECT set_config('role', 'none', true)"].iter().enumerate() {
+        operator.run("CREATE ROLE spare");
+        let sale = format!("INSERT INTO refund_0 VALUES ({row})");
+        ["BEGIN", "SELECT become()", &sale, after].iter().for_each(|sql| _ = clerk.run(sql));
+        operator.run("DROP ROLE spare");
+        clerk.run("COMMIT");
+    }
+    assert_eq!(operator.number("SELECT count(*) FROM refund_0"), 2);
+}
+
+#[test]
+fn a_session_keeps_a_setting_that_a_definers_function_has_lent_it() {
+    let group = Group::start(3);
+    let cast = format!(
+        "{CAST}; CREATE FUNCTION lend() RETURNS void SECURITY DEFINER LANGUAGE plpgsql
+             AS $$BEGIN PERFORM set_config('log_temp_files', '7', false); SET log_lock_waits = on; END$$"
+    );
+    group.superuser(1).run(&cast.replace('#', "0"));
+    for (row, (mode, _)) in MODES.iter().enumerate() {
+        let clerk = log_in(&group, "clerk_0", "");
+        clerk.run(&format!("SELECT; {mode}"));
+        clerk.run("SELECT lend()");
+        clerk.run(&format!("INSERT INTO open_0 VALUES ({row})"));
+        assert_eq!(clerk.value("SHOW log_temp_files"), "7kB", "{mode}");
+    }
+}
+
+#[test]
+fn nothing_commits_apart_from_its_transaction_by_a_revoked_right() {
+    let group = Group::start_with(3, &[PATIENT, ROOMY]);
+    let operator = group.superuser(1);
+    let cast = format!(
+        "{SCHEMA}; {CAST}; GRANT cashier_# TO clerk_#; ALTER ROLE clerk_# REPLICATION;
+         GRANT CREATE ON SCHEMA public TO PUBLIC;
+         CREATE UNIQUE INDEX once ON refund_# (id); ALTER TABLE refund_# OWNER TO cashier_#;
+         CREATE TABLE day (id int) PARTITION BY LIST (id); CREATE TABLE today PARTITION OF day FOR VALUES IN (1);
+         ALTER TABLE day OWNER TO cashier_#; ALTER TABLE today OWNER TO cashier_#"
+    );
+    operator.run(&cast.replace('#', "0"));
+    operator.run("SELECT pg_create_logical_replication_slot('audit', 'test_decoding')");
+    let uses = [
+        "DROP INDEX CONCURRENTLY once",
+        "CREATE INDEX CONCURRENTLY ON refund_0 (id)",
+        "ALTER TABLE day DETACH PARTITION today CONCURRENTLY",
+        "SELECT data FROM pg_logical_slot_get_changes('audit', NULL, NULL)",
+        "SELECT pg_create_logical_replication_slot('other', 'test_decoding')",
+        "SELECT pg_drop_replication_slot('audit')",
+    ];
+    let clerks = uses.map(|_| {
+        let clerk = log_in(&group, "clerk_0", "");
+        clerk.run("SELECT; SET interlock.consistency = local");
+        clerk
+    });
+    let observer = group.operator(3);
+    let appliers =
+        behind_member_3(&group, "REVOKE cashier_0 FROM clerk_0; ALTER ROLE clerk_0 NOREPLICATION");
+    let pending = Vec::from_iter(clerks.iter().zip(uses).map(|(clerk, sql)| clerk.send(sql)));
+    for (answer, sql) in pending.iter().zip(uses) {
+        let waits = format!(
+            "SELECT FROM pg_stat_activity WHERE query = $${sql}$$ AND wait_event IS NOT NULL"
+        );
+        wait_until("it has begun", || answer.is_answered() || !observer.run(&waits).is_empty());
+    }
+    drop(appliers);
+    for (answer, sql) in pending.into_iter().zip(uses) {
+        assert_eq!(answer.wait().expect_err(sql).code, "42501", "{sql}");
+    }
+}
+
+#[test]
 fn no_session_keeps_what_it_has_set_by_a_revoked_right_on_a_member_that_is_cut_off() {
     let group = Group::start_with(3, &[PATIENT, ROOMY]);
     let sets = [

@@ -123,13 +123,19 @@ fn lsn_datum(position: Position) -> Option<Datum> {
 
 /// Checks that the caller may use slots, and brings this member's up to date.
 fn before_using_slots() {
-    if !super::may_use_slots() {
-        let message = "must be superuser or replication role to use replication slots";
-        fail(ERRCODE_INSUFFICIENT_PRIVILEGE, message);
-    }
+    let require_right = || {
+        if !super::may_use_slots() {
+            let message = "must be superuser or replication role to use replication slots";
+            fail(ERRCODE_INSUFFICIENT_PRIVILEGE, message);
+        }
+    };
+    require_right();
     crate::pg::databases::refuse_in_maintenance("a function of replication slots");
     unlocked::before_outside_effect();
     link::ask(&Ask::Synchronize);
+    // SAFETY: a transaction is running.
+    unsafe { pg_sys::AcceptInvalidationMessages() };
+    require_right();
 }
 
 /// The member's own connections, and backup tools on its private socket, get PostgreSQL's own answers.

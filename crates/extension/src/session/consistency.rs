@@ -194,7 +194,7 @@ pub fn after_set(is_reset: bool) {
 
 /// A client's statement is about to read or write. Its snapshot must be no older than its barrier,
 /// and its transaction must still have its locks.
-pub fn before_statement(reads: impl FnOnce() -> Reads) {
+pub fn before_statement(reads: impl Fn() -> Reads) {
     // SAFETY: a plain global.
     let level = unsafe { LEVEL };
     // This statement may have been sent while that barrier was under way.
@@ -211,6 +211,7 @@ pub fn before_statement(reads: impl FnOnce() -> Reads) {
         locks::recheck_before_next_statement();
         let _ = snapshot::advance();
     }
+    super::privileged::before_statement(reads);
     // With one snapshot, only the first statement of a message has passed a barrier.
     let is_later = !isolation::is_read_committed() && !barriers::has_just_passed();
     // SAFETY: it only reads a global, which the queries behind a foreign key set.

@@ -5,28 +5,30 @@
 //! `set_config` do not wait. Their transaction [claims its rights](rights), and what outlasts it travels as
 //! *unchecked*. That is checked behind a barrier before the session changes anything, or reads other than `local`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ffi::{CStr, CString};
 
 use pgrx::PgSqlErrorCode::ERRCODE_INSUFFICIENT_PRIVILEGE;
 use pgrx::pg_sys::panic::ErrorReport;
-use pgrx::pg_sys::{self, VariableSetKind};
+use pgrx::pg_sys::{self, Oid, VariableSetKind};
 
-use super::settings::{self, Settings};
+use super::barriers::Reads;
+use super::settings::{self, Authority, Settings};
 use super::{BACKEND, SETTINGS_TOUCHED, barriers, identity};
 use crate::capture::convoy;
 use crate::capture::transaction::{self, rights};
 use crate::locks::patience;
-use crate::pg::barriers::is_local;
-use crate::pg::catalog;
+use crate::pg::barriers::{is_each_statement_synchronized, is_local};
 use crate::pg::error::raise;
 use crate::pg::lifetime::PerTransaction;
 use crate::pg::tree::word;
+use crate::pg::{catalog, compat};
 
 /// Such settings, each of which a barrier stood for.
 struct Vouched {
     lasting: Settings,
     present: BTreeMap<CString, Option<CString>>,
+    role: Oid,
 }
 
 /// What the transaction had when it first may have made one without a barrier.
@@ -35,12 +37,54 @@ static VOUCHED: PerTransaction<Option<Vouched>> = PerTransaction::new(None);
 /// It has checked those of earlier transactions.
 static HAS_CHECKED: PerTransaction<bool> = PerTransaction::new(false);
 
+/// The owners of the `SECURITY DEFINER` functions that may have made one.
+static LENDERS: PerTransaction<Vec<Oid>> = PerTransaction::cleared_by(Vec::new(), Vec::clear);
+
 fn may_set_unsynchronized() {
+    // SAFETY: these only read globals.
+    let lender = unsafe { pg_sys::InLocalUserIdChange().then(|| pg_sys::GetUserId()) };
+    LENDERS.with(|all| all.extend(lender.filter(|it| !all.contains(it))));
     if VOUCHED.with(|it| it.is_none()) {
         VOUCHED.set(Some(Vouched {
             lasting: Settings::read(),
             present: settings::changed_by_right(),
+            role: taken_role(),
         }));
+    }
+}
+
+/// It is invalid if the session has taken none.
+fn taken_role() -> Oid {
+    // SAFETY: it only reads globals.
+    unsafe { pg_sys::GetCurrentRoleId() }
+}
+
+fn has_unvouched_role() -> bool {
+    VOUCHED
+        .with(|it| it.as_ref().is_some_and(|it| ![Oid::INVALID, it.role].contains(&taken_role())))
+}
+
+fn vouch_for_role() {
+    VOUCHED.with(|vouched| vouched.iter_mut().for_each(|it| it.role = taken_role()));
+}
+
+/// A statement has passed whatever barrier it needs. If it has, that stands for the role as well, and spares the claims.
+pub fn before_statement(reads: impl FnOnce() -> Reads) {
+    if !has_unvouched_role() {
+        return;
+    }
+    if is_each_statement_synchronized() && barriers::has_just_passed() && !convoy::is_running() {
+        // SAFETY: a transaction is running.
+        let user = unsafe {
+            pg_sys::AcceptInvalidationMessages();
+            pg_sys::GetSessionUserId()
+        };
+        if compat::may_become(user, taken_role()) {
+            return vouch_for_role();
+        }
+    }
+    if reads() > Reads::Nothing {
+        rights::note_use_since_start();
     }
 }
 
@@ -72,6 +116,9 @@ pub fn around_set(set: &pg_sys::VariableSetStmt, run: impl FnOnce()) {
     }
     synchronize();
     run();
+    if name == identity::ROLE {
+        vouch_for_role();
+    }
     VOUCHED.with(|vouched| {
         let present = vouched.as_mut().zip(settings::changed_by_right().remove(name));
         present.map(|(vouched, value)| vouched.present.insert(name.to_owned(), value))
@@ -130,7 +177,8 @@ pub fn before_function(function: pg_sys::Oid) {
     }
 }
 
-fn synchronize() {
+/// Brings the catalogs up to date, for a check of rights that no claim will stand behind.
+pub fn synchronize() {
     patience::synchronize();
     // SAFETY: a transaction is running.
     unsafe { pg_sys::AcceptInvalidationMessages() };
@@ -154,7 +202,9 @@ pub fn check() {
 }
 
 fn require_rights(settings: &Settings) {
-    if let Some(name) = settings.unchecked.iter().find(|name| !settings.has_right_to(name)) {
+    let mut all = settings.unchecked.iter();
+    if let Some((name, _)) = all.find(|&(name, &authority)| !settings.has_right_to(name, authority))
+    {
         let message = format!("permission denied to set parameter \"{}\"", name.to_string_lossy());
         let report = ErrorReport::new(ERRCODE_INSUFFICIENT_PRIVILEGE, message, "interlock")
             .set_detail("The session set it by a right that has been revoked.");
@@ -168,20 +218,26 @@ pub fn before_commit() {
         return;
     }
     check();
-    if VOUCHED.with(|it| it.as_ref().is_some_and(|it| it.present != settings::changed_by_right())) {
+    let has_changed = |it: &Vouched| it.present != settings::changed_by_right();
+    if has_unvouched_role() || VOUCHED.with(|it| it.as_ref().is_some_and(has_changed)) {
         rights::note_use_since_start();
     }
 }
 
 /// Those of the settings that the transaction leaves whose rights have yet to be checked.
-pub fn unchecked_among(next: &Settings) -> BTreeSet<CString> {
+pub fn unchecked_among(next: &Settings) -> BTreeMap<CString, Authority> {
+    let authority_of_new = |name| {
+        let is_lent = next.setter_of(name).is_some_and(|it| LENDERS.with(|all| all.contains(&it)));
+        VOUCHED
+            .with(|it| it.as_ref().is_some_and(|it| !next.has_same_set(&it.lasting, name)))
+            .then_some(if is_lent { Authority::Lent } else { Authority::Own })
+    };
     BACKEND.with(|backend| {
-        let Some(before) = &backend.settings else { return BTreeSet::new() };
-        let is_unchecked = |&name: &&CStr| match next.has_same_set(before, name) {
-            true => before.unchecked.contains(name) && !HAS_CHECKED.get(),
-            false => VOUCHED
-                .with(|it| it.as_ref().is_some_and(|it| !next.has_same_set(&it.lasting, name))),
+        let Some(before) = &backend.settings else { return BTreeMap::new() };
+        let unchecked = |name| match next.has_same_set(before, name) {
+            true => before.unchecked.get(name).copied().filter(|_| !HAS_CHECKED.get()),
+            false => authority_of_new(name),
         };
-        next.set_by_right().filter(is_unchecked).map(CStr::to_owned).collect()
+        next.set_by_right().filter_map(|name| Some((name.to_owned(), unchecked(name)?))).collect()
     })
 }

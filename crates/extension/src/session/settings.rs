@@ -34,10 +34,19 @@ pub struct Settings {
     /// From `SET` and `set_config`.
     sets: BTreeMap<CString, Value>,
     /// Those of `sets` whose [rights were checked without a barrier](super::privileged).
-    pub unchecked: BTreeSet<CString>,
+    pub unchecked: BTreeMap<CString, Authority>,
     /// The custom settings that the session has ever set, even if they have no value now. It must
     /// come last, for [`Session::values`](interlock_link::Session::values).
     pub placeholders: BTreeSet<CString>,
+}
+
+/// How a session came to act as the role that made a setting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Authority {
+    /// It is its login, or one that it has taken.
+    Own,
+    /// It owns the `SECURITY DEFINER` function that was running.
+    Lent,
 }
 
 /// A value, with the authority by which it was given.
@@ -72,7 +81,7 @@ impl Settings {
     pub const NONE: Self = Self {
         defaults: BTreeMap::new(),
         sets: BTreeMap::new(),
-        unchecked: BTreeSet::new(),
+        unchecked: BTreeMap::new(),
         placeholders: BTreeSet::new(),
     };
 
@@ -157,8 +166,13 @@ impl Settings {
         self.sets.get(name) == other.sets.get(name)
     }
 
+    /// The role that made that `SET`.
+    pub fn setter_of(&self, name: &CStr) -> Option<pg_sys::Oid> {
+        self.sets.get(name).map(|value| value.role.into())
+    }
+
     /// Whether the catalogs would allow that `SET` now.
-    pub fn has_right_to(&self, name: &CStr) -> bool {
+    pub fn has_right_to(&self, name: &CStr, authority: Authority) -> bool {
         let role_in = |name: &CStr| {
             let role = identity::to_name(&self.sets.get(name)?.text);
             // SAFETY: it is a C string. No role is called `none`.
@@ -175,7 +189,7 @@ impl Settings {
             } else {
                 self.sets.get(name).is_none_or(|value| {
                     let right = pg_sys::ACL_SET as pg_sys::AclMode;
-                    compat::may_become(login, value.role.into())
+                    (authority == Authority::Lent || compat::may_become(login, value.role.into()))
                         && pg_sys::pg_parameter_aclcheck(name.as_ptr(), value.role.into(), right)
                             == pg_sys::AclResult::ACLCHECK_OK
                 })
@@ -223,9 +237,10 @@ pub fn takes_right(name: &CStr) -> bool {
     compat::find_guc(name).is_some_and(|found| is_privileged(unsafe { &*found }))
 }
 
-/// The present values of such settings that the running transaction has changed, if only for itself.
+/// The present values of such settings, other than the role, that the running transaction has changed, if only for itself.
 pub fn changed_by_right() -> BTreeMap<CString, Option<CString>> {
-    let changed = variables().filter(|it| !it.stack.is_null() && is_privileged(it));
+    let changed =
+        variables().filter(|it| !it.stack.is_null() && is_privileged(it) && name_of(it) != ROLE);
     changed.map(|it| (name_of(it).to_owned(), text_of(it, both_values(it).0))).collect()
 }
 
