@@ -24,6 +24,7 @@ use std::time::{Duration, Instant};
 
 use interlock_replicator::FORMAT_NEWEST;
 use interlock_writeset::{FORMAT_OLDEST, FORMAT_ROLLING, MemberId};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::files;
@@ -98,6 +99,8 @@ pub struct DataDir {
     lock: Option<File>,
     /// Whether the programs that work here hold the lock too.
     shares_lock: bool,
+    /// Is held from a read of the label to the write that goes by it.
+    label_edit: Mutex<()>,
 }
 
 impl DataDir {
@@ -182,6 +185,7 @@ impl DataDir {
         let doorway = (!direct).then(|| File::open(&root)).transpose().on("open", &root)?;
         let (group, log_dir) = (config.group.clone(), config.log_dir.clone());
         Ok(Self {
+            label_edit: Mutex::new(()),
             root,
             log_dir,
             group,
@@ -374,10 +378,12 @@ impl DataDir {
 
     /// Has builds that lack `format` refuse this directory from now on.
     pub fn raise_format(&self, format: u32) -> Result<()> {
+        let _editing = self.label_edit.lock();
         self.label()?.map_or(Ok(()), |label| self.store_label(Label { format, ..label }))
     }
 
     fn write_label(&self, seal: Option<String>, provenance: Option<Provenance>) -> Result<()> {
+        let _editing = self.label_edit.lock();
         let (format, group) = (self.format()?, self.group.clone());
         self.store_label(Label { format, group, id: self.id, seal, provenance })
     }
@@ -476,6 +482,19 @@ mod tests {
         assert!(objection(&member(1, "a", path)).contains("it is in format 99"));
         fs::remove_file(path.join(LABEL)).unwrap();
         assert!(objection(&member(1, "a", path)).contains("is not a member's"));
+    }
+
+    #[test]
+    fn writers_of_the_label_take_turns() {
+        let place = tempfile::tempdir().unwrap();
+        let dir = DataDir::claim(&member(1, "a", place.path())).unwrap();
+        let raise = || {
+            for format in [FORMAT_OLDEST, FORMAT_NEWEST].repeat(20) {
+                dir.raise_format(format).unwrap();
+            }
+        };
+        std::thread::scope(|scope| _ = [(); 4].map(|()| scope.spawn(raise)));
+        assert_eq!(dir.format().unwrap(), FORMAT_NEWEST);
     }
 
     #[test]
