@@ -22,3 +22,6 @@
 
 **Independent attack.** With a schema change each second, an updated member copied the database eight times in 50 s and never came online (`updated-member-copies-the-database-again-and-again.py`).
 Its donor now refuses schema changes for it, until it is online. One that commits before the donor has noticed still costs a second copy. The test is `an_updated_member_comes_back_although_schema_changes_keep_coming`.
+
+**A second attack** updated a replica first. Its donor then refused the voters' schema changes for each whole copy (`updated-replica-stops-schema-changes-and-copies-for-ever.py`). A donor now does that only for a voter, and the manual has replicas updated last.
+One that is updated first still copies the database again after each schema change, until the voters are updated. The test is `an_updated_replica_fails_no_schema_change`.

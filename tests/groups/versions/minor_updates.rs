@@ -205,3 +205,23 @@ fn an_updated_member_comes_back_although_schema_changes_keep_coming() {
     });
     group.assert_identical();
 }
+
+#[test]
+fn an_updated_replica_fails_no_schema_change() {
+    let [earlier, later] = [EARLIER, LATER].map(Installation::new);
+    let group = start(1, &earlier);
+    let (migrator, replica) = (group.session(1), group.add_replica());
+    group.wait_online(&[replica]);
+    group.stop(replica);
+    move_to(&group, replica, &earlier, &later);
+    group.restart(replica);
+    wait_until("it has given up three databases", || {
+        migrator.run("COMMENT ON TABLE booking IS 'again'");
+        let log = group.log(replica);
+        log.lines()
+            .filter(|it| it.contains("transferring: ") && it.contains("another effect"))
+            .count()
+            >= 3
+    });
+    group.assert_identical();
+}

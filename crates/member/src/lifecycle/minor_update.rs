@@ -80,7 +80,7 @@ pub async fn await_turn(member: &Member) {
 }
 
 /// A member that is out of service cannot refuse a schema change, and each that runs on an earlier release costs it
-/// another copy. So its donor refuses them for it, until it is online or falls silent.
+/// another copy. So its donor refuses them for it, until it is online or falls silent. No commit fails for a replica's sake.
 pub async fn watch_recipients(member: Arc<Member>) {
     let mut recipients = BTreeSet::new();
     loop {
@@ -95,9 +95,8 @@ pub async fn watch_recipients(member: Arc<Member>) {
             it.state != State::Online && release > own
         };
         recipients.retain(|&id| {
-            group
-                .iter()
-                .any(|it| it.id == id && it.status.as_ref().is_some_and(is_updated_and_behind))
+            let mut voters = group.iter().filter(|it| !it.is_replica_in(&group));
+            voters.any(|it| it.id == id && it.status.as_ref().is_some_and(is_updated_and_behind))
         });
         member.releases.lock().updated_recipient = recipients.first().copied();
         sleep(LOOK_EVERY).await;
