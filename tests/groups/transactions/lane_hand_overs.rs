@@ -196,6 +196,42 @@ fn a_holder_that_leaves_its_lane_waits_for_no_optimistic_writer() {
 }
 
 #[test]
+fn a_holder_of_a_weak_lock_displaces_whoever_has_a_stronger_one_when_it_leaves_its_lane() {
+    let group = start(1, &[]);
+    let (holder, sharer, rival) = (group.session(1), group.session(1), group.optimistic(1));
+    rival.run("SET interlock.retries = 0");
+    let idle_upsert =
+        "INSERT INTO seat VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = 1 WHERE false";
+    for (strength, is_shared, write) in [
+        ("SHARE", true, idle_upsert),
+        ("KEY SHARE", false, "UPDATE seat SET n = 1; DELETE FROM seat"),
+        (
+            "KEY SHARE",
+            false,
+            "UPDATE seat SET n = 1; UPDATE seat SET n = 2; UPDATE seat SET id = 2",
+        ),
+    ] {
+        tell(&group, 1, |seat| {
+            let entered =
+                begin(&group, 1, &holder, "BEGIN", &format!("SELECT FROM {seat} FOR {strength}"));
+            if entered {
+                if is_shared {
+                    sharer.run(&format!("BEGIN; SAVEPOINT work; SELECT FROM {seat} FOR KEY SHARE"));
+                }
+                rival.run(&format!("BEGIN; SAVEPOINT work; {}", write.replace("seat", seat)));
+                let leaves = holder.send(LEAVE);
+                wait_until("the holder goes on", || leaves.is_answered());
+                leaves.wait().unwrap();
+                holder.run("COMMIT");
+                rival.fails("COMMIT", "40001");
+            }
+            [&holder, &sharer, &rival].iter().for_each(|it| drop(it.try_run("ROLLBACK")));
+            entered
+        });
+    }
+}
+
+#[test]
 fn a_migration_waits_for_no_reader_of_another_table() {
     let group = start(1, &["clients.force_lanes=true"]);
     group.run(

@@ -9,6 +9,7 @@ use std::time::Duration;
 use interlock_link::Report;
 use pgrx::pg_sys::{self, MultiXactStatus, Oid, Relation, TransactionId};
 
+use crate::data::keys::Strength;
 use crate::data::table::Version;
 use crate::pg::backend::{now, text};
 use crate::pg::settings::is_applier;
@@ -50,12 +51,17 @@ pub fn report_holders(version: &Version, table: &str, changes_key: bool) {
 
 /// The other running transactions whose hold on a version is in the way.
 pub fn holders(version: &Version, changes_key: bool) -> Vec<TransactionId> {
+    holders_against(version, if changes_key { Strength::Update } else { Strength::NoKeyUpdate })
+}
+
+/// The other running transactions whose hold on a version conflicts with a lock of this strength.
+pub fn holders_against(version: &Version, wanted: Strength) -> Vec<TransactionId> {
     let Some((holder, mask)) = version.last_holder() else { return Vec::new() };
     let mut holders = Vec::new();
     // SAFETY: the mask says what kind of id the holder is, and the members are as many as counted.
     unsafe {
-        let mut consider = |xid, is_key_share: bool| {
-            if (changes_key || !is_key_share)
+        let mut consider = |xid, held: Strength| {
+            if held.conflicts_with(wanted)
                 && !pg_sys::TransactionIdIsCurrentTransactionId(xid)
                 && pg_sys::TransactionIdIsInProgress(xid)
             {
@@ -63,17 +69,34 @@ pub fn holders(version: &Version, changes_key: bool) -> Vec<TransactionId> {
             }
         };
         if mask & pg_sys::HEAP_XMAX_IS_MULTI == 0 {
-            consider(holder, mask & pg_sys::HEAP_LOCK_MASK == pg_sys::HEAP_XMAX_KEYSHR_LOCK);
+            let held = match mask & pg_sys::HEAP_LOCK_MASK {
+                pg_sys::HEAP_XMAX_KEYSHR_LOCK => Strength::KeyShare,
+                pg_sys::HEAP_XMAX_SHR_LOCK => Strength::Share,
+                // Only the weakest lock tells the two kinds of writer apart.
+                _ if wanted == Strength::KeyShare && version.replacement().0 => Strength::Update,
+                _ => Strength::NoKeyUpdate,
+            };
+            consider(holder, held);
         } else {
             let mut members = std::ptr::null_mut();
             let only_locked = mask & pg_sys::HEAP_XMAX_LOCK_ONLY != 0;
             for at in 0..pg_sys::GetMultiXactIdMembers(holder, &mut members, false, only_locked) {
                 let member = *members.add(at as usize);
-                consider(member.xid, member.status == MultiXactStatus::MultiXactStatusForKeyShare);
+                consider(member.xid, strength_of(member.status));
             }
         }
     }
     holders
+}
+
+fn strength_of(status: MultiXactStatus::Type) -> Strength {
+    match status {
+        MultiXactStatus::MultiXactStatusForKeyShare => Strength::KeyShare,
+        MultiXactStatus::MultiXactStatusForShare => Strength::Share,
+        MultiXactStatus::MultiXactStatusForNoKeyUpdate
+        | MultiXactStatus::MultiXactStatusNoKeyUpdate => Strength::NoKeyUpdate,
+        _ => Strength::Update,
+    }
 }
 
 fn report_queue(tag: &pg_sys::LOCKTAG, mode: u32, table: &str) {

@@ -22,13 +22,15 @@ pub unsafe fn wait_for_holders(relation: Relation, tid: ItemPointerData, strengt
     // SAFETY: as the caller promises.
     unsafe {
         match DISPLACES.get() {
-            None => _ = wait_for_holders_if(relation, tid, strength, |_| true),
             Some(own) if displace_unlocked(relation, tid, own) => {}
             // The caller looks again. A wait might be for one who has only just got the row.
-            Some(_) => {
+            Some(_) if LOOKS_LEFT.get() > 0 => {
+                LOOKS_LEFT.set(LOOKS_LEFT.get() - 1);
                 std::thread::sleep(std::time::Duration::from_millis(1));
                 pgrx::check_for_interrupts!();
             }
+            // Unlike a look, a wait has an edge in the search for deadlocks, and a timeout.
+            _ => _ = wait_for_holders_if(relation, tid, strength, |_| true),
         }
     }
 }
@@ -51,6 +53,11 @@ pub unsafe fn wait_for_convoys(
 /// How strong a lock the transaction has from its lane on the row that it is about to take here.
 static DISPLACES: Local<Option<Strength>> = Local::new(None);
 
+/// How often it may yet find that row taken, and nobody to displace.
+static LOOKS_LEFT: Local<u32> = Local::new(0);
+
+const EMPTY_LOOKS_MAX: u32 = 100;
+
 /// Has `take` write or lock a row whose lock the transaction got in a lane. Whoever is in its way lacks
 /// that lock, being optimistic or only [owing](owed) it, and so is displaced and not waited for.
 ///
@@ -63,6 +70,7 @@ pub unsafe fn displacing<R>(
 ) -> R {
     // SAFETY: as the caller promises.
     unsafe { displace_unlocked(relation, tid, strength) };
+    LOOKS_LEFT.set(EMPTY_LOOKS_MAX);
     DISPLACES.during(Some(strength), take)
 }
 
@@ -77,14 +85,13 @@ unsafe fn displace_unlocked(relation: Relation, tid: ItemPointerData, strength: 
         // SAFETY: as the caller promises.
         let (tid, seen_at, holders) = unsafe {
             let (tid, seen_at) = (newest_version(relation, tid), now());
-            let version = Version::pin(relation, place_of(tid));
-            let mut holders = blockers::holders(&version, strength == Strength::Update);
-            holders.retain(|&xid| match strength {
-                Strength::KeyShare => version.replacement().0 && version.last_writer() == Some(xid),
-                Strength::Share => version.last_writer() == Some(xid),
-                _ => true,
-            });
-            version.release();
+            let (mut next, mut holders) = (Some(Version::pin(relation, place_of(tid))), Vec::new());
+            // The heap also locks the versions of a running writer that is not in the way.
+            while let Some(version) = next {
+                holders = blockers::holders_against(&version, strength);
+                next = holders.is_empty().then(|| version.successor(relation)).flatten();
+                version.release();
+            }
             (tid, seen_at, holders)
         };
         if holders.is_empty() {

@@ -145,16 +145,42 @@ impl Version {
         unsafe { Self::fetch(relation, place) }.0
     }
 
+    /// The version that has replaced this one, even if that is not committed. It may be gone after a rollback.
+    ///
+    /// # Safety
+    /// `relation` is this version's, and open.
+    pub unsafe fn successor(&self, relation: Relation) -> Option<Self> {
+        let (writer, (_, place)) = (self.last_writer()?, self.replacement());
+        // A row that has moved to another partition has a mark in place of an address.
+        let has_moved = u32::from(tid_of(place).ip_posid) == pg_sys::MovedPartitionsOffsetNumber;
+        if place == place_of(self.tid) || has_moved {
+            return None;
+        }
+        // SAFETY: as the caller promises.
+        let (next, _) = unsafe { Self::try_fetch(relation, place) }?;
+        if next.xmin() != writer {
+            next.release();
+            return None;
+        }
+        Some(next)
+    }
+
     unsafe fn fetch(relation: Relation, place: PackedTid) -> (Self, HeapTupleData) {
+        // SAFETY: as the callers promise.
+        unsafe { Self::try_fetch(relation, place) }
+            .unwrap_or_else(|| panic!("the version of a row at {place:?} is gone"))
+    }
+
+    unsafe fn try_fetch(relation: Relation, place: PackedTid) -> Option<(Self, HeapTupleData)> {
         let mut found = HeapTupleData { t_self: tid_of(place), ..HeapTupleData::default() };
         let mut buffer = 0;
         // SAFETY: the pin keeps the version where it is.
-        unsafe {
+        let exists = unsafe {
             let any = &raw mut pg_sys::SnapshotAnyData;
-            let exists = pg_sys::heap_fetch(relation, any, &mut found, &mut buffer, false);
-            assert!(exists, "the version of a row at {place:?} is gone");
-        }
-        (Self { table: found.t_tableOid, tid: found.t_self, header: found.t_data, buffer }, found)
+            pg_sys::heap_fetch(relation, any, &mut found, &mut buffer, false)
+        };
+        let (table, tid, header) = (found.t_tableOid, found.t_self, found.t_data);
+        exists.then_some((Self { table, tid, header, buffer }, found))
     }
 
     /// The transaction that wrote it.
