@@ -13,6 +13,8 @@ and the fixes named here come of reading. The README's [known issues](../README.
 - **A replica that has warned of voters that went back later copies their data** (`warning-replica-wipes-itself-when-the-lead-moves`). [The fix](bugs/voters-that-go-back-overwrite-the-others.md) remembers the false leader only in memory. It needs a mark on the replica's disk.
 - **A restore can take a rescued old member's history for the newest,** if that has skipped terms twice and archived last. [The fix](bugs/restore-takes-an-abandoned-history.md) ranks timelines by their terms.
 - **A refill that loops over an empty copy in the client drops the rows that came meanwhile.** It runs no insert, which is what [the fix](bugs/refill-from-an-empty-copy.md) goes by.
+- **A procedure that loops over a slot's changes and commits as it goes loses the rest at a conflict** (`procedure-gets-40001-after-its-slot-has-moved`). Its first `COMMIT` moves the slot past all that it fetched, and a later transaction of a procedure is not run again.
+- **A subscriber with two publications misses the sales made while one was dropped and made again** (`second-publication-hides-a-gap`). [The reader](bugs/feed-describes-a-commit-as-of-another-moment.md) takes that for a publication that is newly added. The slot would have to remember which it had.
 - **An old member that is rescued without all its voters is never expelled again** (`rescued-member-sells-beside-the-new-site`). Its forced recovery gives it as many as the new site has, so both sell once they meet.
 
 ## Wrong answers

@@ -86,6 +86,49 @@ fn all_members_agree_on_a_job_beside_which_a_publication_changes() {
 }
 
 #[test]
+fn a_job_in_a_partition_takes_turns_with_a_new_name_of_its_root() {
+    let group = Group::start(2);
+    group.lose_table_locks();
+    let root = publish(&group);
+    root.run(
+        "CREATE TABLE staging (); GRANT SELECT ON staging TO PUBLIC; CREATE SCHEMA open;
+         CREATE TABLE seat (id int PRIMARY KEY) PARTITION BY RANGE (id);
+         CREATE TABLE part PARTITION OF seat DEFAULT;
+         CREATE PUBLICATION seats FOR TABLES IN SCHEMA open WITH (publish_via_partition_root)",
+    );
+    let changes = [
+        "ALTER TABLE seat SET SCHEMA open",
+        "ALTER TABLE open.seat RENAME TO place",
+        "ALTER SCHEMA open RENAME TO sales",
+    ];
+    let (reader, loader, watcher) = (group.session(2), group.superuser(1), group.superuser(1));
+    for (id, change) in (1..).zip(changes) {
+        reader.run("BEGIN; TABLE staging");
+        let load = loader.send(&format!(
+            "ALTER TABLE staging ADD more_{id} int; INSERT INTO part VALUES ({id})"
+        ));
+        wait_until("the job is open", || !watcher.run("TABLE interlock.jobs").is_empty());
+        let turned_away = || group.status(1).replication.unwrap().tally.fenced;
+        let before = turned_away();
+        let changing = root.send(change);
+        wait_until(&format!("{change} has met the job"), || {
+            let waits =
+                "SELECT FROM interlock.locks WHERE NOT granted AND mode = 'ACCESS EXCLUSIVE'";
+            let is_of_schema = change.starts_with("ALTER SCHEMA");
+            changing.is_answered()
+                || turned_away() > before
+                || is_of_schema && !watcher.run(waits).is_empty()
+        });
+        assert!(!changing.is_answered(), "{change}");
+        reader.run("COMMIT");
+        load.wait().unwrap();
+        changing.wait().unwrap();
+    }
+    // The first load came before the table was published, and belongs in a subscriber's copy.
+    assert_eq!([1, 2].map(|id| group.superuser(id).number(&inserts("seats"))), [2, 2]);
+}
+
+#[test]
 fn a_row_that_cannot_be_sent_stops_only_those_who_would_get_it() {
     let group = Group::start(1);
     let root = publish(&group);

@@ -4,16 +4,40 @@ use interlock_changes::keys;
 use interlock_writeset::{Claim, Position};
 use pgrx::pg_sys::{self, Oid};
 
+use super::slot_table;
 use crate::capture::transaction;
-use crate::pg::catalog;
+use crate::pg::catalog::{self, Class};
+use crate::pg::databases;
 use crate::pg::settings::is_client;
+use crate::pg::tree::Tree;
+use crate::schema::record::targets::Targets;
 
 const CATALOG: Oid = Oid::from_u32(6104);
 
 /// A statement may add tables to a publication or take them out, and leave its own row alone.
-pub fn before_statement(tag: pg_sys::NodeTag) {
-    if tag == pg_sys::NodeTag::T_AlterPublicationStmt {
+pub fn before_statement(tree: Tree) {
+    if tree.tag() == pg_sys::NodeTag::T_AlterPublicationStmt
+        || is_client()
+            && !databases::is_maintenance()
+            && renames_unlocked_tables(tree)
+            && slot_table::needs_commits()
+    {
         claim();
+    }
+}
+
+/// Whether a statement changes the name under which tables are published, or the schema by which, without locking those.
+fn renames_unlocked_tables(tree: Tree) -> bool {
+    use pg_sys::ObjectType::{OBJECT_INDEX, OBJECT_SCHEMA, OBJECT_TABLE};
+    let moved = tree.get::<pg_sys::AlterObjectSchemaStmt>().map(|it| it.objectType);
+    match moved.or(tree.get::<pg_sys::RenameStmt>().map(|it| it.renameType)) {
+        Some(OBJECT_SCHEMA) => true,
+        // `ALTER INDEX` renames a table too.
+        Some(OBJECT_TABLE | OBJECT_INDEX) => {
+            let mut targets = Targets::of(tree).relations.into_iter().filter_map(Class::of);
+            targets.any(|it| it.is(pg_sys::RELKIND_PARTITIONED_TABLE) && !it.is_temporary())
+        }
+        _ => false,
     }
 }
 

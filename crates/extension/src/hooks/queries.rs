@@ -169,7 +169,7 @@ pub(super) unsafe extern "C-unwind" fn process_utility(
             locks::owed::flush();
             // The session goes outside, so that its barrier comes before the statement takes any lock.
             session::around_utility(&utility, || {
-                crate::feed::publications::before_statement(utility.tag());
+                crate::feed::publications::before_statement(crate::pg::tree::Tree(utility.node()));
                 schema::run(&utility);
             });
             // A follower's debts last until the hand-off, so that it can roll back without them.
