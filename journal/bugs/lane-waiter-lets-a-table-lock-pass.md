@@ -15,3 +15,7 @@
 **Test.** `transactions::lane_hand_overs::a_waiter_that_leaves_its_lane_while_its_table_is_closed_goes_before_that_lock`.
 
 **Cost.** None.
+
+**Independent attack.** The first form counted the waiter's tables as used before its own statement. Its start could then not move to its lock, so a `SELECT ... FOR UPDATE` kept the rows from before its wait.
+That oversold 6 of 85 trains beside a lock of an unrelated table, and gave a sixth of the buyers of the first free seat `40001` (`waiter-that-leaves-its-lane-oversells-a-train.py`). 0.2.0 had neither.
+The tables are now held and claimed, and count as used only once the statement runs again. The test is `a_waiter_that_leaves_its_lane_sees_its_holders_commit_and_may_write_after_it`.

@@ -50,6 +50,30 @@ fn a_waiter_that_leaves_its_lane_while_its_table_is_closed_goes_before_that_lock
     });
 }
 
+#[test]
+fn a_waiter_that_leaves_its_lane_sees_its_holders_commit_and_may_write_after_it() {
+    let group = start(2, &["clients.force_lanes=true"]);
+    let [holder, waiter, owner] = [1, 2, 1].map(|id| group.session(id));
+    owner.run("CREATE TABLE other (id int)");
+    tell(&group, 2, |seat| {
+        let look = format!(
+            "SELECT (SELECT n FROM {seat} WHERE id = 2) FROM {seat} WHERE id = 1 FOR UPDATE"
+        );
+        let sell = format!("UPDATE {seat} SET n = n + 1 WHERE id = 2");
+        holder.run(&format!("BEGIN; {look}; {sell}"));
+        waiter.run("BEGIN");
+        let before = fallbacks(&group, 2);
+        let looked = blocked(&group, &waiter, &look);
+        let has_waited_in_lane = fallbacks(&group, 2) == before;
+        owner.run("TRUNCATE other");
+        holder.run("COMMIT");
+        assert_eq!(looked.wait().unwrap(), ["1"]);
+        let has_left = fallbacks(&group, 2) > before;
+        [&sell, "COMMIT"].iter().for_each(|sql| _ = waiter.run(sql));
+        has_waited_in_lane && has_left
+    });
+}
+
 const ONE_SNAPSHOT: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
 /// A client on member 2 that has prepared a count of the rows with `n = 5`, of which there are 20.

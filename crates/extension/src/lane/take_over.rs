@@ -35,6 +35,8 @@ struct Expected {
     horizon: Option<Exported>,
     began: Timestamp,
     log: Log,
+    /// How many of its entries are of statements that have ended. The rest are a waiter's, which runs again.
+    ended: usize,
     locks: Option<HeldLocks>,
     spare_locks: Vec<Lock>,
     statement_snapshot: Option<Exported>,
@@ -58,6 +60,7 @@ pub(super) fn expect(transaction: Option<Continuation>) {
         let (mut log, mut waiters_log) = (Log::EMPTY, Log::EMPTY);
         log.load(it.written);
         waiters_log.load(of_waiter);
+        let ended = log.entries.len();
         // Of a run that does not count, only its hold on its tables goes on.
         log.entries
             .extend(waiters_log.entries.iter().filter(|it| matches!(it.action, Action::Used(..))));
@@ -68,6 +71,7 @@ pub(super) fn expect(transaction: Option<Continuation>) {
             horizon: decode_any(it.horizon).or_else(|| decode_any(statement_snapshot)),
             began: it.began,
             log,
+            ended,
             locks: it.locks,
             spare_locks: codec::decode(it.spare_locks).unwrap_or_default(),
             statement_snapshot: decode_any(statement_snapshot),
@@ -77,8 +81,16 @@ pub(super) fn expect(transaction: Option<Continuation>) {
 
 /// A utility statement has run. If it has begun the transaction that was expected, that is taken over.
 pub fn after_utility() {
-    let Some(Expected { start, horizon, began, log, locks, spare_locks, statement_snapshot }) =
-        EXPECTED.with(Option::take)
+    let Some(Expected {
+        start,
+        horizon,
+        began,
+        log,
+        ended,
+        locks,
+        spare_locks,
+        statement_snapshot,
+    }) = EXPECTED.with(Option::take)
     else {
         return;
     };
@@ -93,9 +105,11 @@ pub fn after_utility() {
     }
     import(start, horizon, began);
     locks.into_iter().for_each(|it| locks::inherit(it, &spare_locks));
-    let tables = || log::uses_among(&log.entries).map(|(relation, _)| relation);
-    snapshot::note_used(tables());
-    tables().for_each(table_locks::note_first_use);
+    let tables = |entries| log::uses_among(entries).map(|(relation, _)| relation);
+    // A waiter has shown its client nothing, so its tables must not keep the start from moving to its lock.
+    let shown = if isolation::is_read_committed() { &log.entries[..ended] } else { &log.entries };
+    snapshot::note_used(tables(shown));
+    tables(&log.entries).for_each(table_locks::note_first_use);
     let mut places = FxHashMap::default();
     // SAFETY: the tables are locked, and the snapshot keeps the versions that the log names.
     unsafe {
