@@ -13,7 +13,7 @@ use pgrx::{FromDatum, IntoDatum, pg_guard};
 
 use super::read::Reading;
 use super::store::View;
-use super::{holders, messages, slot_table, slots, taken};
+use super::{holders, messages, slot_table, slots, snapshots, taken};
 use crate::capture::transaction;
 use crate::data::position;
 use crate::locks::unlocked;
@@ -42,6 +42,8 @@ const WRAPPERS: &[(u32, Builtin)] = &[
     (pg_sys::F_PG_CURRENT_WAL_LSN, current_lsn),
     (pg_sys::F_PG_CURRENT_WAL_FLUSH_LSN, current_lsn),
     (pg_sys::F_PG_CURRENT_WAL_INSERT_LSN, current_lsn),
+    (pg_sys::F_PG_CURRENT_SNAPSHOT, snapshots::current),
+    (pg_sys::F_TXID_CURRENT_SNAPSHOT, snapshots::current),
     (pg_sys::F_PG_GET_PUBLICATION_TABLES, publication_tables),
     (messages::FUNCTIONS[0], messages::emit),
     (messages::FUNCTIONS[1], messages::emit),

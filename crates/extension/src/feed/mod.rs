@@ -11,7 +11,7 @@ mod requests;
 pub mod rows;
 pub mod slot_table;
 mod slots;
-pub mod snapshots;
+mod snapshots;
 mod store;
 pub mod taken;
 

@@ -2,6 +2,7 @@
 
 use interlock_feed::full_xid;
 use interlock_writeset::Position;
+use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 
 use super::slot_table;
@@ -14,12 +15,15 @@ use crate::pg::tree::c_text;
 use crate::session::local_ids;
 
 /// Stands in for `pg_current_snapshot`. A snapshot sees a prefix of the log, so none of the feed's ids is in progress.
-///
-/// # Safety
-/// PostgreSQL made the call record.
-pub unsafe fn current(call: FunctionCallInfo) -> Datum {
-    // SAFETY: a transaction is running, with a statement's MVCC snapshot.
+#[pg_guard]
+pub(super) unsafe extern "C-unwind" fn current(call: FunctionCallInfo) -> Datum {
+    // SAFETY: PostgreSQL made the call record, in a statement with an MVCC snapshot.
     unsafe {
+        let name = match (*(*call).flinfo).fn_oid.to_u32() {
+            pg_sys::F_TXID_CURRENT_SNAPSHOT => "txid_current_snapshot",
+            _ => "pg_current_snapshot",
+        };
+        local_ids::transaction_ids::before_call(call, name);
         if !may_be_compared_with_feed() {
             return pg_sys::pg_current_snapshot(call);
         }

@@ -74,6 +74,13 @@ pub fn synchronize() {
     crate::pg::link::ask_patiently(&Ask::Synchronize, outlast_fault);
 }
 
+/// Also brings the caches of the catalogs up to date, for a check of rights that no claim will stand behind.
+pub fn synchronize_catalogs() {
+    synchronize();
+    // SAFETY: a transaction is running.
+    unsafe { pgrx::pg_sys::AcceptInvalidationMessages() };
+}
+
 pub fn date_claims(set: &mut WriteSet) {
     if let Some(position) = BLOCK.get().and_then(|it| it.stood_until) {
         set.check_claims_from(position);

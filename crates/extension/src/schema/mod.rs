@@ -92,7 +92,7 @@ fn dispatch(utility: &Utility) {
 fn run_as(kind: Kind, utility: &Utility) {
     // Their steps commit apart from the transaction, which would claim its rights.
     if matches!(kind, Kind::ConcurrentIndex | Kind::ConcurrentDrop | Kind::ConcurrentDetach) {
-        crate::session::privileged::synchronize();
+        crate::locks::patience::synchronize_catalogs();
     }
     table_locks::before_statement();
     match kind {

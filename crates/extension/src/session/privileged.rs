@@ -114,7 +114,7 @@ pub fn around_set(set: &pg_sys::VariableSetStmt, run: impl FnOnce()) {
         may_set_unsynchronized();
         return run();
     }
-    synchronize();
+    patience::synchronize_catalogs();
     run();
     if name == identity::ROLE {
         vouch_for_role();
@@ -177,13 +177,6 @@ pub fn before_function(function: pg_sys::Oid) {
     }
 }
 
-/// Brings the catalogs up to date, for a check of rights that no claim will stand behind.
-pub fn synchronize() {
-    patience::synchronize();
-    // SAFETY: a transaction is running.
-    unsafe { pg_sys::AcceptInvalidationMessages() };
-}
-
 /// Whether the session has a setting whose right has yet to be checked.
 pub fn has_unchecked() -> bool {
     BACKEND.with(|it| it.settings.as_ref().is_some_and(|it| !it.unchecked.is_empty()))
@@ -195,7 +188,7 @@ pub fn check() {
         return;
     }
     convoy::refuse_at_once();
-    synchronize();
+    patience::synchronize_catalogs();
     BACKEND.with(|it| it.settings.clone()).iter().for_each(require_rights);
     HAS_CHECKED.set(true);
     SETTINGS_TOUCHED.set(true);

@@ -1,5 +1,4 @@
-//! Wraps the functions that give transaction ids and snapshots. The feed wraps those for WAL positions,
-//! and has snapshots of its own.
+//! Wraps the functions that give transaction ids. The feed wraps those for snapshots and WAL positions.
 //!
 //! Monitoring may call them. [`local_values`] refuses them to a transaction that writes.
 
@@ -10,7 +9,6 @@ use super::Builtin;
 use crate::capture::convoy;
 use crate::capture::transaction::statement::is_planning;
 use crate::capture::transaction::{local_values, workers};
-use crate::feed::snapshots;
 use crate::pg::tree::Tree;
 
 /// Stands in a call's `location` if its result is only compared with `xmin`. To PostgreSQL any
@@ -18,14 +16,14 @@ use crate::pg::tree::Tree;
 pub(super) const ONLY_COMPARED: i32 = -2;
 
 macro_rules! wrappers {
-    ($($oid:ident $function:path, $name:literal)*) => {
+    ($($oid:ident $function:ident $name:literal)*) => {
         &[$((pg_sys::$oid, {
             #[pg_guard]
             unsafe extern "C-unwind" fn wrapper(call: FunctionCallInfo) -> Datum {
                 // SAFETY: PostgreSQL made the call record.
                 unsafe {
                     before_call(call, $name);
-                    $function(call)
+                    pg_sys::$function(call)
                 }
             }
             wrapper
@@ -34,15 +32,15 @@ macro_rules! wrappers {
 }
 
 pub(super) const WRAPPERS: &[(u32, Builtin)] = wrappers! {
-    F_PG_CURRENT_XACT_ID pg_sys::pg_current_xact_id, "pg_current_xact_id"
-    F_TXID_CURRENT pg_sys::pg_current_xact_id, "txid_current"
-    F_PG_CURRENT_XACT_ID_IF_ASSIGNED pg_sys::pg_current_xact_id_if_assigned, "pg_current_xact_id_if_assigned"
-    F_TXID_CURRENT_IF_ASSIGNED pg_sys::pg_current_xact_id_if_assigned, "txid_current_if_assigned"
-    F_PG_CURRENT_SNAPSHOT snapshots::current, "pg_current_snapshot"
-    F_TXID_CURRENT_SNAPSHOT snapshots::current, "txid_current_snapshot"
+    F_PG_CURRENT_XACT_ID pg_current_xact_id "pg_current_xact_id"
+    F_TXID_CURRENT pg_current_xact_id "txid_current"
+    F_PG_CURRENT_XACT_ID_IF_ASSIGNED pg_current_xact_id_if_assigned "pg_current_xact_id_if_assigned"
+    F_TXID_CURRENT_IF_ASSIGNED pg_current_xact_id_if_assigned "txid_current_if_assigned"
 };
 
-const WAL_POSITIONS: [u32; 3] = [
+const WRAPPED_BY_FEED: [u32; 5] = [
+    pg_sys::F_PG_CURRENT_SNAPSHOT,
+    pg_sys::F_TXID_CURRENT_SNAPSHOT,
     pg_sys::F_PG_CURRENT_WAL_LSN,
     pg_sys::F_PG_CURRENT_WAL_INSERT_LSN,
     pg_sys::F_PG_CURRENT_WAL_FLUSH_LSN,
@@ -50,7 +48,7 @@ const WAL_POSITIONS: [u32; 3] = [
 
 /// A parallel worker would not tell its leader of a call.
 pub fn before_function(function: pg_sys::Oid) {
-    if WRAPPERS.iter().map(|it| it.0).chain(WAL_POSITIONS).any(|it| it == function.to_u32()) {
+    if WRAPPERS.iter().map(|it| it.0).chain(WRAPPED_BY_FEED).any(|it| it == function.to_u32()) {
         workers::keep_in_leader();
     }
 }
