@@ -7,7 +7,6 @@ mod disks;
 mod feed;
 mod gateway;
 mod hangs;
-mod libraries;
 mod local_numbers;
 mod migrations;
 mod modes;

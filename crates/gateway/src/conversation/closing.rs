@@ -175,6 +175,11 @@ impl Conversation {
         self.expected.clear();
     }
 
+    /// Whether the client must not take the end of its session for leave to send anything again.
+    pub fn has_ended_in_doubt(&self) -> bool {
+        self.departure.is_in_doubt
+    }
+
     fn say_last_word(&mut self, error: Option<&Diagnostic>) {
         let unknown;
         let error = match &self.phase {
@@ -208,6 +213,7 @@ impl Conversation {
         self.show();
         if let Some(error) = error {
             error.put(&mut self.output.bytes, Severity::Fatal);
+            self.departure.is_in_doubt = *error.sqlstate == *CommitError::Unknown.sqlstate();
         }
     }
 }

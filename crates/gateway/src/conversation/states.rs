@@ -69,6 +69,8 @@ pub struct Departure {
     /// The client will send no more.
     pub has_input_ended: bool,
     pub moving: Move,
+    /// Its last word was that something may have committed.
+    pub is_in_doubt: bool,
 }
 
 /// How far load balancing has got with sending the client to another member.

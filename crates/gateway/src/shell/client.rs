@@ -30,7 +30,7 @@ use super::overtaking::Overtaking;
 use super::slots::{Delivery, KeptSlot};
 use super::turns::Contender;
 use super::waiting::Wait;
-use super::{Attachment, now};
+use super::{Attachment, farewell, now};
 use crate::conversation::Drain;
 use crate::conversation::{Backend, Conditions, Conversation, Need};
 use crate::pool::{HEAD_COUNT_PERIOD, Purpose, RoleId};
@@ -75,6 +75,9 @@ pub async fn serve(home: &Rc<EventLoop>, arrival: login::Arrival) {
         let login = (role.oid, permit);
         return Box::pin(super::replication::serve(&seat, &attachment, login, stream, greeting))
             .await;
+    }
+    if farewell::reset_unless_ended(&stream).is_err() {
+        return;
     }
     let conversation = Conversation::new(
         greeting,
@@ -792,6 +795,9 @@ impl<'a> Client<'a> {
     async fn say_farewell(&mut self) -> std::io::Result<()> {
         let Some(stream) = &mut self.stream else { return Ok(()) };
         stream.write_all(self.conversation.for_client().writable()).await?;
-        stream.shutdown().await
+        match self.conversation.has_ended_in_doubt() {
+            true => farewell::await_delivery(stream).await,
+            false => farewell::end_in_order(stream).await,
+        }
     }
 }

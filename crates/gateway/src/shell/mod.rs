@@ -19,6 +19,7 @@ mod deafness;
 mod directory;
 mod drain;
 mod event_loop;
+mod farewell;
 mod identity;
 mod job;
 mod lanes;
