@@ -44,6 +44,9 @@ const FAILOVERS_MAX: usize = 64;
 /// A member queues if on average this many transactions of each loop wait for a backend.
 const QUEUED_MIN: f32 = 1.0;
 
+/// A member in which nothing has waited for this long is not overloaded, whatever its averages say.
+const QUEUE_AGE_MAX: Duration = Duration::from_millis(500);
+
 /// The share of its sessions that a member closes each second, if it has all of the group's load,
 /// and if it has hardly more than its share. The first evens out five members in about 15 s.
 const CLOSE_RATE_MAX: f32 = 0.28;
@@ -127,6 +130,8 @@ pub struct Balancer {
     now: Duration,
     own: Report,
     queued: f32,
+    /// When a transaction was last seen to wait for a backend.
+    queued_at: Duration,
     others: BTreeMap<MemberId, (Duration, Report)>,
     /// When clients were failing over, oldest first.
     failovers: VecDeque<Range<Duration>>,
@@ -182,6 +187,9 @@ impl Balancer {
         let weight = elapsed.min(TICK).div_duration_f32(SMOOTHING);
         self.own.load += weight * (sample.load - self.own.load);
         self.queued += weight * (sample.queued - self.queued);
+        if sample.queued > 0.0 {
+            self.queued_at = now;
+        }
         self.own.is_online = sample.is_online;
         self.own.logins = sample.logins;
         self.own.sessions = sample.sessions;
@@ -199,8 +207,11 @@ impl Balancer {
         self.own
     }
 
-    /// Starts at a wide margin and only while transactions queue, and then goes on until it is even.
+    /// Starts at a wide margin and a steady queue. Goes on until it is even, or nothing queues.
     fn should_close(&self) -> bool {
+        if self.now - self.queued_at >= QUEUE_AGE_MAX {
+            return false;
+        }
         let Some(least) = self.available().map(|it| it.load).reduce(f32::min) else {
             return false;
         };

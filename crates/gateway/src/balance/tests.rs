@@ -220,3 +220,17 @@ fn clients_that_opt_in_and_come_straight_back_are_mostly_left_alone() {
     world.run(30);
     assert!(world.closes < CLIENTS / 2, "{} sessions were closed", world.closes);
 }
+
+#[test]
+fn the_clients_that_a_crowd_leaves_behind_are_left_alone() {
+    for left in [3, CAPACITY] {
+        let mut world = World::new(Hosts::AtRandom, Preference::On);
+        world.fill(|_| 0);
+        world.run(1);
+        assert!(world.balancers[0].close_rate() > 0.0);
+        world.clients.retain(|it| it.member == 0);
+        world.clients.truncate(left);
+        world.run(1);
+        assert_eq!(world.balancers[0].close_rate(), 0.0, "with {left} clients");
+    }
+}
