@@ -1,7 +1,8 @@
 //! The parts of a running member as they stand now. The supervisor changes them; others look.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
@@ -16,6 +17,7 @@ use crate::archive::ArchiveStatus;
 use crate::check::Marks;
 use crate::error::{Error, Result};
 use crate::group::peer_rpc::{self, Request};
+use crate::http::balancers::Balancers;
 use crate::lifecycle::minor_update::Releases;
 use crate::postgres::Postgres;
 use crate::storage::data_dir::DataDir;
@@ -43,6 +45,9 @@ pub struct Member {
     pub crashes: Arc<Mutex<Crashes>>,
     pub expiries: Mutex<Expiries>,
     pub releases: Mutex<Releases>,
+    pub balancers: Mutex<Balancers>,
+    /// How many drains wait for the load balancers. The member calls itself draining, but still serves.
+    pub announced_drains: AtomicUsize,
     parts: Mutex<Parts>,
 }
 
@@ -99,6 +104,8 @@ impl Member {
             crashes,
             expiries,
             releases: Mutex::default(),
+            balancers: Mutex::default(),
+            announced_drains: 0.into(),
             parts,
         }
     }
@@ -228,8 +235,9 @@ impl Member {
     fn state_of(&self, parts: &Parts) -> (State, Option<&'static str>) {
         let is_learner = |peer: &Peer| peer.status().borrow().learners.contains(&self.config.id);
         let is_full = |peer: &Peer| peer.status().borrow().is_full;
+        let is_draining = self.announced_drains.load(SeqCst) > 0 || self.gateway.is_draining();
         match parts.state() {
-            State::Online | State::Lagging | State::Minority if self.gateway.is_draining() => (
+            State::Online | State::Lagging | State::Minority if is_draining => (
                 State::Draining,
                 Some("asked to shut down, to leave the group, or to give its database"),
             ),

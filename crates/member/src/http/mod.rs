@@ -2,6 +2,7 @@
 //! token, may give orders.
 
 pub mod admin;
+pub mod balancers;
 mod calls;
 mod connections;
 mod history;
@@ -9,7 +10,7 @@ mod metrics;
 mod page;
 
 use std::convert::Infallible;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -76,7 +77,7 @@ pub async fn serve(member: Arc<Member>, listener: TcpListener, token: Option<Str
         let (connection, evicted) = connections.add();
         tokio::spawn(async move {
             let answer = |request| async {
-                Ok::<_, Infallible>(site.answer(request, is_local, &connection).await)
+                Ok::<_, Infallible>(site.answer(request, from.ip(), is_local, &connection).await)
             };
             let served = http1::Builder::new()
                 .timer(TokioTimer::new())
@@ -104,18 +105,21 @@ impl Site {
     async fn answer(
         &self,
         request: Request<Incoming>,
+        from: IpAddr,
         is_local: bool,
         connection: &Connection,
     ) -> Response {
         let member = &self.member;
         match (request.method().as_str(), request.uri().path()) {
             // HAProxy checks with OPTIONS unless it is told otherwise.
-            ("GET" | "HEAD" | "OPTIONS", "/ready") => self.verdict(|_| member.takes_writes()),
+            ("GET" | "HEAD" | "OPTIONS", "/ready") => {
+                self.readiness(from, |_| member.takes_writes())
+            }
             ("GET" | "HEAD" | "OPTIONS", "/ready/read") => {
-                self.verdict(|state| state == State::Online)
+                self.readiness(from, |state| state == State::Online)
             }
             ("GET" | "HEAD" | "OPTIONS", "/ready/replica") => {
-                self.verdict(|state| state == State::Online && member.is_replica())
+                self.readiness(from, |state| state == State::Online && member.is_replica())
             }
             ("GET" | "HEAD" | "OPTIONS", "/health") => {
                 self.verdict(|state| state != State::Stopped)
@@ -132,6 +136,13 @@ impl Site {
             }
             _ => respond(StatusCode::NOT_FOUND, TEXT, "try /, /status, /ready or /metrics\n"),
         }
+    }
+
+    fn readiness(&self, from: IpAddr, good: impl Fn(State) -> bool) -> Response {
+        let response = self.verdict(good);
+        let has_passed = response.status() == StatusCode::OK;
+        self.member.balancers.lock().note_check(Instant::now(), from, has_passed);
+        response
     }
 
     fn verdict(&self, good: impl Fn(State) -> bool) -> Response {

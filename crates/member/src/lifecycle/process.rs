@@ -100,10 +100,10 @@ async fn run_until_signalled(config: Config, restart: &Restart) -> Result<Ended>
 
     let frozen = restart.watch(member.clone(), watchdog)?;
     let mut supervisor = Supervisor::new(member.clone());
-    let mut draining = None;
+    let mut is_terminated = false;
     let terminated = async {
         terminate.recv().await;
-        draining = Some(member.gateway.begin_drain());
+        is_terminated = true;
         tracing::info!("waiting for the transactions under way; SIGINT cuts that short");
         drain::let_transactions_finish(&member).await
     };
@@ -124,7 +124,7 @@ async fn run_until_signalled(config: Config, restart: &Restart) -> Result<Ended>
     };
     supervisor.shut_down().await;
     // An operator who stops the member meanwhile does not want it back.
-    let is_signalled = draining.is_some()
+    let is_signalled = is_terminated
         || terminate.recv().now_or_never().or(interrupt.recv().now_or_never()).is_some();
     ended.map(|ended| if is_signalled { Ended::Signalled } else { ended })
 }

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::future::pending;
 use std::time::Duration;
 
+use interlock_gateway::Gateway;
 use interlock_peer::transfer::Extent;
 use interlock_replicator::Replicator;
 use interlock_writeset::MemberId;
@@ -76,7 +77,7 @@ pub async fn keep(
 /// Drains its clients, and then stays aside until this is dropped. Returns if a client outlasts the drain.
 async fn stay_aside(member: &Member, replicator: &Replicator) {
     tracing::info!("draining, to step aside while it sends the database");
-    let draining = drain::wait_for(member, member.gateway.begin_passing_drain()).await;
+    let draining = drain::carry_out(member, Gateway::begin_passing_drain).await;
     if draining.finish_within(Duration::ZERO).await {
         let _aside = replicator.step_aside();
         // From then on it turns writers away by itself.
