@@ -18,6 +18,7 @@ pub struct Signing {
     #[arg(long, default_value_t = CERTIFICATE_DAYS, value_parser = clap::value_parser!(u16).range(1..))]
     days: u16,
     /// Another name or address by which clients reach the members, such as a load balancer's
+    /// [default: those in this member's certificate]
     #[arg(long = "alias", value_name = "NAME")]
     aliases: Vec<String>,
 }
@@ -30,9 +31,14 @@ impl Signing {
             }
             path => path.as_deref().map(secret::read).transpose()?,
         };
-        let mut signer = Signer::present(config, key, self.days)?;
-        signer.aliases.clone_from(&self.aliases);
-        Ok(signer)
+        Ok(self.with_aliases(Signer::present(config, key, self.days)?))
+    }
+
+    fn with_aliases(&self, mut signer: Signer) -> Signer {
+        if !self.aliases.is_empty() {
+            signer.aliases.clone_from(&self.aliases);
+        }
+        signer
     }
 }
 
@@ -57,6 +63,9 @@ pub enum CertificateCommand {
     Renew {
         /// The file that `issue` wrote for this member
         renewal: PathBuf,
+        /// Install it even if it lacks an alias that the member's certificate has
+        #[arg(long)]
+        drop_aliases: bool,
         #[command(flatten)]
         file: ConfigFile,
     },
@@ -67,11 +76,12 @@ impl CertificateCommand {
         match self {
             Self::Issue { target, new_authority, signing, file } => {
                 let config = file.load()?;
-                let mut signer = match new_authority {
-                    true => Signer::successor(&config, &target, signing.days)?,
+                let signer = match new_authority {
+                    true => {
+                        signing.with_aliases(Signer::successor(&config, &target, signing.days)?)
+                    }
                     false => signing.signer(&config)?,
                 };
-                signer.aliases = signing.aliases;
                 for path in signer.issue(&config, &target)? {
                     println!("{}", path.display());
                 }
@@ -85,15 +95,15 @@ impl CertificateCommand {
                 }
                 Ok(())
             }
-            Self::Renew { renewal, file } => renew(&file, &renewal),
+            Self::Renew { renewal, drop_aliases, file } => renew(&file, &renewal, drop_aliases),
         }
     }
 }
 
-fn renew(file: &ConfigFile, renewal: &Path) -> Result<()> {
+fn renew(file: &ConfigFile, renewal: &Path, may_drop_aliases: bool) -> Result<()> {
     let (contents, config) = (Renewal::load(renewal)?, file.load_as_owner()?);
     let client = file.client()?;
-    contents.install(&config)?;
+    contents.install(&config, may_drop_aliases)?;
     if client.status().is_ok() {
         client.reload_certificates().context("the certificates are installed, but not in use")?;
         println!("The member uses its new certificates.");

@@ -1,6 +1,7 @@
 //! A group's own certificate authority, and what it signs.
 
 use std::fmt::Display;
+use std::net::IpAddr;
 use std::time::{Duration, SystemTime};
 
 use interlock_writeset::MemberId;
@@ -9,6 +10,7 @@ use rcgen::{
     KeyUsagePurpose, PublicKeyData,
 };
 use serde::{Deserialize, Serialize};
+use x509_parser::extensions::GeneralName;
 
 use crate::{GroupId, PeerError};
 
@@ -16,6 +18,9 @@ use crate::{GroupId, PeerError};
 const CLOCK_ERROR_MAX: Duration = Duration::from_secs(24 * 3600);
 
 const AUTHORITY_NAME: &str = "Interlock group";
+
+/// In a certificate for clients, these come after the member's host and before its aliases.
+const LOCAL_NAMES: [&str; 2] = ["localhost", "127.0.0.1"];
 
 /// A certificate and its secret key, as PEM. Deliberately not `Debug`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,6 +41,8 @@ pub struct Facts {
     pub expires: SystemTime,
     /// As opposed to one that the operator obtained elsewhere.
     pub is_from_a_group: bool,
+    /// The hosts and addresses that it is valid for.
+    pub names: Vec<String>,
     public_key: Vec<u8>,
 }
 
@@ -89,8 +96,9 @@ impl Authority {
         aliases: &[String],
         expires: SystemTime,
     ) -> Result<Credentials, PeerError> {
-        let names = [host, "localhost", "127.0.0.1"].map(String::from);
-        let mut params = CertificateParams::new([&names, aliases].concat()).map_err(invalid)?;
+        let names = [host].into_iter().chain(LOCAL_NAMES).map(String::from);
+        let names: Vec<_> = names.chain(aliases.iter().cloned()).collect();
+        let mut params = CertificateParams::new(names).map_err(invalid)?;
         params.distinguished_name.push(DnType::CommonName, host);
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         // Strict verifiers, such as Python's, insist on it.
@@ -119,10 +127,30 @@ impl Facts {
         let block = block.ok_or_else(|| invalid("there is no certificate in the file"))?;
         let certificate = block.parse_x509().map_err(invalid)?;
         let mut issuers = certificate.issuer().iter_common_name().flat_map(|name| name.as_str());
+        let names = certificate.subject_alternative_name().ok().flatten();
+        let names = names.iter().flat_map(|it| &it.value.general_names);
         Ok(Self {
+            names: names.filter_map(host_or_address).collect(),
             expires: certificate.validity().not_after.to_datetime().into(),
             is_from_a_group: issuers.any(|name| name.starts_with(AUTHORITY_NAME)),
             public_key: certificate.public_key().raw.to_vec(),
         })
+    }
+
+    /// What [`Authority::for_clients`] was given as such, if that made the certificate.
+    pub fn aliases(&self) -> &[String] {
+        self.names.get(1 + LOCAL_NAMES.len()..).filter(|_| self.is_from_a_group).unwrap_or_default()
+    }
+}
+
+fn host_or_address(name: &GeneralName) -> Option<String> {
+    match *name {
+        GeneralName::DNSName(host) => Some(host.to_owned()),
+        GeneralName::IPAddress(bytes) => {
+            let short = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
+            let address = short.or_else(|_| <[u8; 16]>::try_from(bytes).map(IpAddr::from));
+            address.ok().map(|it| it.to_string())
+        }
+        _ => None,
     }
 }

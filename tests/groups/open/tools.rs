@@ -1,46 +1,11 @@
 //! Open bugs: the operator's commands.
 
 use std::io::read_to_string;
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
-use interlock_tests::{Group, Machine, State, Stopped, expect_open, run, wait_until};
+use interlock_tests::{expect_open, wait_until};
 
 use crate::feed::moving_in::{Move, Running};
-
-/// Each member's worker builds the index, and that of member 3 is held up.
-#[test]
-fn check_finds_no_difference_while_one_voter_still_builds_an_index() {
-    let group = Group::start(3);
-    group.run("CREATE TABLE booking AS SELECT 1 id");
-    group.synchronized(3).run("TABLE booking");
-    let _worker = Stopped::worker(&group, 3);
-    group.session(1).run("CREATE INDEX CONCURRENTLY by_id ON booking (id)");
-    let built = "SELECT FROM pg_index WHERE indrelid = 'booking'::regclass AND indisvalid";
-    for observer in [1, 2].map(|id| group.session(id)) {
-        wait_until("it has the index", || !observer.run(built).is_empty());
-    }
-    let check = group.operate(1, &["check"]);
-    println!("{}{}", check.stdout, check.stderr);
-    let is_accused = check.stdout.contains("by_id differs");
-    expect_open("check-accuses-a-member-that-builds-an-index", is_accused);
-}
-
-#[test]
-fn a_renewed_certificate_keeps_the_load_balancers_name() {
-    let mut machine = Machine::bare();
-    machine.init(&[]).succeeds();
-    machine.start();
-    machine.wait_for_state(State::Online);
-    let has_name_after_renewal = |dir: &str, options: &[&str]| {
-        machine.interlock(&[&["certificate", "issue", dir], options].concat()).succeeds();
-        machine.interlock(&["certificate", "renew", &format!("{dir}/member1.renewal")]).succeeds();
-        let mut openssl = Command::new("openssl");
-        openssl.args(["x509", "-noout", "-text", "-in"]).arg(machine.path("clients.crt"));
-        run(&mut openssl).succeeds().contains("DNS:rail.example")
-    };
-    assert!(has_name_after_renewal("first", &["--alias", "rail.example"]));
-    expect_open("renewal-drops-the-balancers-name", !has_name_after_renewal("second", &[]));
-}
 
 fn follow(moving: &Move) -> Running {
     Running(moving.with(&[]).stderr(Stdio::piped()).spawn().unwrap())

@@ -4,7 +4,9 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::process::Command;
 
-use interlock_tests::{Group, Machine, PATIENCE, Session, State, executable, run, wait_until};
+use interlock_tests::{
+    Group, Machine, PATIENCE, Session, State, Stopped, executable, run, wait_until,
+};
 
 #[test]
 fn a_lone_survivor_shows_its_status_and_can_be_backed_up_if_that_is_asked_for() {
@@ -105,4 +107,54 @@ fn systemd_gives_up_on_invalid_settings_and_not_on_a_port_that_is_taken() {
     let output = machine.interlock(&["run"]);
     assert_ne!(output.code, last, "{output:?}");
     output.fails_with("listen for HTTP");
+}
+
+#[test]
+fn a_renewed_certificate_loses_an_alias_only_on_request() {
+    let mut machine = Machine::bare();
+    machine.init(&[]).succeeds();
+    machine.start();
+    machine.wait_for_state(State::Online);
+    let issue = |dir, options: &[&str]| {
+        machine.interlock(&[&["certificate", "issue", dir], options].concat()).succeeds();
+    };
+    let renew = |dir: &str, options: &[&str]| {
+        let file = format!("{dir}/member1.renewal");
+        machine.interlock(&[&["certificate", "renew", &file], options].concat())
+    };
+    let names = || {
+        let mut openssl = Command::new("openssl");
+        openssl.args(["x509", "-noout", "-ext", "subjectAltName", "-in"]);
+        run(openssl.arg(machine.path("clients.crt"))).succeeds()
+    };
+    issue("bare", &[]);
+    issue("first", &["--alias", "rail.example", "--alias", "192.0.2.1", "--alias", "2001:db8::1"]);
+    renew("first", &[]).succeeds();
+    let first = names();
+    assert!(first.contains("DNS:rail.example, IP Address:192.0.2.1"), "{first}");
+    for (dir, options) in [("second", &[][..]), ("third", &["--new-authority"])] {
+        issue(dir, options);
+        renew(dir, &[]).succeeds();
+        assert_eq!(names(), first);
+    }
+    renew("bare", &[]).fails_with("it lacks the name rail.example");
+    assert_eq!(names(), first);
+    renew("bare", &["--drop-aliases"]).succeeds();
+    assert!(!names().contains("rail.example"));
+}
+
+/// Each member's worker builds the index, and that of member 3 is held up.
+#[test]
+fn check_finds_no_difference_while_one_voter_still_builds_an_index() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE booking AS SELECT 1 id");
+    group.synchronized(3).run("TABLE booking");
+    let _worker = Stopped::worker(&group, 3);
+    group.session(1).run("CREATE INDEX CONCURRENTLY by_id ON booking (id)");
+    let built = "SELECT FROM pg_index WHERE indrelid = 'booking'::regclass AND indisvalid";
+    for observer in [1, 2].map(|id| group.session(id)) {
+        wait_until("it has the index", || !observer.run(built).is_empty());
+    }
+    let said = group.operate(1, &["check"]).succeeds();
+    assert!(said.contains("by_id is not yet valid on 3;"), "{said}");
 }

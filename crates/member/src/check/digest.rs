@@ -15,6 +15,9 @@ pub type Digests = BTreeMap<String, String>;
 /// The start of the names under which rows are digested.
 pub const ROWS_PREFIX: &str = "table ";
 
+/// What `schema.sql` gives in place of the digest of an index that a member has yet to make valid.
+pub const UNFINISHED: &str = "unfinished";
+
 const SCHEMA: &str = include_str!("schema.sql");
 
 /// Rows are digested as text, which must not depend on one member's settings.

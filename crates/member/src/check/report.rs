@@ -6,7 +6,7 @@ use std::fmt;
 use interlock_writeset::{MemberId, Position};
 use serde::{Deserialize, Serialize};
 
-use super::digest::{Digests, ROWS_PREFIX};
+use super::digest::{Digests, ROWS_PREFIX, UNFINISHED};
 
 /// The outcome of `interlock check`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,6 +17,9 @@ pub struct CheckReport {
     pub absent: Vec<(MemberId, String)>,
     pub tables: usize,
     pub differences: Vec<Difference>,
+    /// Indexes that some members have yet to make valid, and which. Those are not compared on them.
+    #[serde(default)]
+    pub unfinished: Vec<(String, Vec<MemberId>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,12 +37,14 @@ impl CheckReport {
         absent: Vec<(MemberId, String)>,
     ) -> Self {
         let objects: BTreeSet<&String> = members.values().flat_map(Digests::keys).collect();
+        let mut unfinished = Vec::new();
         let difference = |object: &&String| {
             let mut holders = BTreeMap::<String, Vec<MemberId>>::new();
             for (&id, digests) in members {
                 let version = digests.get(*object).map_or("missing", String::as_str);
                 holders.entry(version.to_owned()).or_default().push(id);
             }
+            unfinished.extend(holders.remove(UNFINISHED).map(|ids| (object.to_string(), ids)));
             let mut versions: Vec<_> = holders.into_iter().collect();
             versions.sort_by_key(|(_, holders)| std::cmp::Reverse(holders.len()));
             (versions.len() > 1).then(|| Difference { object: object.to_string(), versions })
@@ -50,6 +55,7 @@ impl CheckReport {
             absent,
             tables: objects.iter().filter(|object| object.starts_with(ROWS_PREFIX)).count(),
             differences: objects.iter().filter_map(difference).collect(),
+            unfinished,
         }
     }
 
@@ -67,6 +73,13 @@ impl fmt::Display for CheckReport {
             for (version, holders) in versions {
                 writeln!(f, "  on {}: {version}", list(holders).join(", "))?;
             }
+        }
+        for (index, members) in &self.unfinished {
+            let members = list(members).join(", ");
+            writeln!(
+                f,
+                "{index} is not yet valid on {members}; a member's log says if its build fails"
+            )?;
         }
         for (member, reason) in &self.absent {
             writeln!(f, "member {member} was not checked: {reason}")?;
@@ -97,5 +110,18 @@ mod tests {
             "table b differs:\n  on 2, 3: y\n  on 1: missing\n\
              3 members do not agree on the schema and 2 tables at 7"
         );
+    }
+
+    #[test]
+    fn an_unfinished_index_is_no_difference_and_hides_none() {
+        let compare = |versions: [&str; 3]| {
+            let digests = versions.map(|it| Digests::from([("index a".into(), it.into())]));
+            let members = (1..).map(MemberId).zip(digests).collect();
+            CheckReport::compare(Position(7), &members, Vec::new())
+        };
+        let report = compare(["x", UNFINISHED, "x"]);
+        assert!(report.passed());
+        assert!(report.to_string().starts_with("index a is not yet valid on 2;"), "{report}");
+        assert!(!compare(["x", UNFINISHED, "y"]).passed());
     }
 }

@@ -142,3 +142,8 @@ WITH namespace AS (
     FROM pg_ts_dict d JOIN namespace n ON n.oid = dictnamespace WHERE dictinitoption IS NOT NULL
 )
 SELECT object, md5(string_agg(body, E'\n' ORDER BY body COLLATE "C")) FROM definition GROUP BY object
+UNION ALL
+-- Those that this member has yet to make valid by itself. The extension's `Stage` is kept in relreplident.
+SELECT 'index ' || indexrelid::regclass, 'unfinished'
+FROM pg_index JOIN relation r ON r.oid = indexrelid
+WHERE NOT indisvalid AND indisready AND relkind = 'i' AND relreplident = 'n'

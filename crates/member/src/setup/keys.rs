@@ -42,7 +42,8 @@ pub struct Signer {
     pub(super) authority: Authority,
     pub(super) group: String,
     pub(super) days: u16,
-    /// Further names by which clients reach the members, such as a load balancer's.
+    /// Further names by which clients reach the members, such as a load balancer's. At first they
+    /// are those that the signing member has.
     pub aliases: Vec<String>,
 }
 
@@ -66,7 +67,7 @@ impl Signer {
         let credentials = Credentials { certificate, key };
         let authority = Authority::from_credentials(wiring::group_id(config), credentials);
         let authority = authority.map_err(failed("use the authority's key"))?;
-        Ok(Self { authority, group: config.group.clone(), days, aliases: Vec::new() })
+        Ok(Self { authority, group: config.group.clone(), days, aliases: aliases(config) })
     }
 
     /// A new authority for `config`'s group, which is saved in the directory `target`.
@@ -77,7 +78,7 @@ impl Signer {
         let Credentials { certificate, key } = &authority.credentials;
         secret::write(&target.join(AUTHORITY_KEY), key)?;
         files::replace(&target.join(AUTHORITY_CERTIFICATE), certificate.as_bytes())?;
-        Ok(Self { authority, group: config.group.clone(), days, aliases: Vec::new() })
+        Ok(Self { authority, group: config.group.clone(), days, aliases: aliases(config) })
     }
 
     pub(super) fn keys(&self, id: MemberId, address: &str) -> Result<Keys> {
@@ -118,7 +119,7 @@ impl Renewal {
 
     /// Puts the certificates where `config` says. The one for clients is left alone if the operator
     /// obtained it elsewhere.
-    pub fn install(self, config: &Config) -> Result<()> {
+    pub fn install(self, config: &Config, may_drop_aliases: bool) -> Result<()> {
         let Self(keys) = self;
         let refuse = |why: String| Err(Error::Refused(format!("cannot use this renewal: {why}")));
         let facts = Facts::of(&keys.member.certificate).map_err(failed("read the renewal"))?;
@@ -131,6 +132,14 @@ impl Renewal {
             ));
         } else if facts.expires <= SystemTime::now() {
             return refuse("it has expired".into());
+        }
+        let new = Facts::of(&keys.clients.certificate).map_err(failed("read the renewal"))?;
+        let is_kept = |old: &String| new.names.iter().any(|it| it.eq_ignore_ascii_case(old));
+        if let Some(lost) = aliases(config).iter().find(|it| !may_drop_aliases && !is_kept(it)) {
+            return refuse(format!(
+                "it lacks the name {lost}, which clients may verify. Issue it again with an \
+                 --alias for each name, or pass --drop-aliases"
+            ));
         }
 
         let Config { peers, clients, .. } = config;
@@ -148,6 +157,12 @@ impl Renewal {
         }
         Ok(())
     }
+}
+
+/// Those in the member's certificate for clients. One that cannot be read has none to keep.
+fn aliases(config: &Config) -> Vec<String> {
+    let facts = config.clients.certificate.as_deref().and_then(|it| certificates::facts(it).ok());
+    facts.map(|it| it.aliases().to_vec()).unwrap_or_default()
 }
 
 /// Keeps the mode, and is private until then.
