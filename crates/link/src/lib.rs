@@ -57,8 +57,8 @@ pub use locking::{SECOND_WRITER_HINT, explain_locking, locking_sql};
 pub use release::{EARLIER_RELEASE_SQLSTATE, Release};
 pub use report::{
     Abandoned, Adoption, Begun, Consistency, HAND_OFF_SQLSTATE, HandOff, KeptInBackend, Queued,
-    REPORT_MESSAGE_TYPE, Reading, Report, Resume, Rider, RiderLocks, Session, SlotRead,
-    UNKNOWN_STATEMENT_SQLSTATE, Waiter, WriteLocks, Writes,
+    REPORT_MESSAGE_TYPE, Reading, Report, Resume, Rider, RiderLocks, SCHEDULED_RUN_LOCK, Session,
+    SlotRead, UNKNOWN_STATEMENT_SQLSTATE, Waiter, WriteLocks, Writes,
 };
 pub use thresholds::Thresholds;
 

@@ -249,10 +249,15 @@ pub enum RiderLocks {
     First,
 }
 
+/// The keys of the advisory lock that each run of a pg_cron job holds, shared. The first spells "cron".
+pub const SCHEDULED_RUN_LOCK: [u32; 2] = [1_668_444_014, 2];
+
 /// What the gateway must know of the things for which a session keeps its backend.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct KeptInBackend {
     pub is_listening: bool,
+    /// There is nothing but [`SCHEDULED_RUN_LOCK`].
+    pub is_only_run_lock: bool,
 }
 
 /// What must follow a client from one pooled backend to the next.
@@ -290,6 +295,12 @@ pub struct Session {
 }
 
 impl Session {
+    /// Whether it has state that a transaction can change, and that a rollback does not restore.
+    /// The scheduler's lock is none: it is taken before a job's command, which knows nothing of it.
+    pub fn forbids_reruns(&self) -> bool {
+        self.pinned && !self.kept.is_only_run_lock
+    }
+
     pub fn settings(&self) -> &[u8] {
         &self.state[..self.settings_bytes]
     }

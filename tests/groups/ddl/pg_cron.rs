@@ -310,3 +310,38 @@ fn an_ejected_database_names_itself_to_pg_cron() {
         session.value("SELECT current_database()")
     );
 }
+
+#[test]
+fn a_job_that_meets_a_sale_is_run_again_unless_a_rollback_leaves_something_of_it() {
+    if is_missing() {
+        return;
+    }
+    let group = start(1);
+    group.run(
+        "CREATE TABLE seat (fare int, runs int); INSERT INTO seat VALUES (0, 0); CREATE SEQUENCE counter",
+    );
+    let (observer, buyer) = (group.superuser(1), group.session(1));
+    for (before, outcome) in [
+        ("SELECT", "succeeded"),
+        ("SELECT nextval('counter')", "succeeded"),
+        ("SELECT setval('counter', 100)", "failed"),
+        ("SELECT setseed(0.5); COMMIT", "failed"),
+    ] {
+        group.run("UPDATE seat SET runs = 0");
+        buyer.run("BEGIN; UPDATE seat SET fare = fare + 1");
+        let command = format!("{before}; UPDATE seat SET runs = runs + 1 WHERE runs = 0");
+        let job = every_second(&group, &group.session(1), "sweep", &command);
+        let waiting = "SELECT FROM pg_stat_activity
+                       WHERE application_name = 'pg_cron' AND pg_blocking_pids(pid) <> '{}'";
+        wait_until("the job waits for the sale", || !observer.run(waiting).is_empty());
+        buyer.run("COMMIT");
+        wait_for_run(&observer, job, "status <> 'running'");
+        let first =
+            "SELECT status, return_message FROM cron.job_run_details ORDER BY runid LIMIT 1";
+        let first = observer.value(first);
+        assert!(first.starts_with(outcome), "{before}: {first}");
+        assert!(first.ends_with("UPDATE 1") || first.contains("could not serialize"), "{first}");
+        stop_jobs(&group, 1);
+        observer.run("DELETE FROM cron.job; DELETE FROM cron.job_run_details");
+    }
+}

@@ -309,6 +309,14 @@ pub fn any_for_session() -> bool {
     SESSION_LOCKS.with(|held| !held.is_empty())
 }
 
+pub fn are_all_of_scheduled_run() -> bool {
+    let is_of_run = |Hold { lock: Lock { tag, mode }, .. }: &Hold| {
+        ([tag.locktag_field2, tag.locktag_field3], tag.locktag_field4, *mode)
+            == (interlock_link::SCHEDULED_RUN_LOCK, 2, SHARED)
+    };
+    SESSION_LOCKS.with(|held| held.values().all(is_of_run))
+}
+
 /// PostgreSQL has released all of the session's locks.
 pub fn release_all() {
     for hold in SESSION_LOCKS.with(std::mem::take).into_values() {

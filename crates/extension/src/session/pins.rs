@@ -43,6 +43,10 @@ static PINS: Local<Pins> = Local::new(Pins {
 
 /// Whether the backend is pinned, leaving aside what the running transaction has yet to commit.
 pub fn any() -> bool {
+    any_but_locks() || advisory::any_for_session()
+}
+
+fn any_but_locks() -> bool {
     let pinned = PINS.with(|pins| {
         while pins.statements.first().is_some_and(|name| !is_prepared(name)) {
             pins.statements.pop_first();
@@ -51,12 +55,15 @@ pub fn any() -> bool {
         let empty = pins.statements.is_empty() && pins.cursors.is_empty();
         pins.seeded || !empty || !pins.channels.is_empty()
     });
-    pinned || temporary::any() || advisory::any_for_session() || dblink::has_connection()
+    pinned || temporary::any() || dblink::has_connection()
 }
 
 /// What the gateway is told, if the backend is pinned.
 pub fn summary() -> Option<KeptInBackend> {
-    any().then(|| KeptInBackend { is_listening: PINS.with(|pins| !pins.channels.is_empty()) })
+    any().then(|| KeptInBackend {
+        is_listening: PINS.with(|pins| !pins.channels.is_empty()),
+        is_only_run_lock: advisory::are_all_of_scheduled_run() && !any_but_locks(),
+    })
 }
 
 pub fn is_prepared(name: &CStr) -> bool {

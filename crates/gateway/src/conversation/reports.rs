@@ -21,9 +21,10 @@ impl Conversation {
                 // A procedure has committed a SET, which a second run would find in force.
                 let has_committed = session.values() != self.session.values()
                     && self.expected.front().is_some_and(|it| it.reply.is_for_client());
+                let is_newly_pinned = session.pinned && !self.session.pinned;
                 self.session = Rc::new(session);
                 self.backend().session = Some(self.session.clone());
-                if self.session.pinned || has_committed {
+                if is_newly_pinned || self.session.forbids_reruns() || has_committed {
                     self.show();
                 }
             }

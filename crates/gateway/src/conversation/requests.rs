@@ -328,7 +328,7 @@ impl Conversation {
         if self.unit.is_none()
             && self.expected.is_empty()
             && self.session.retries > 0
-            && !self.session.pinned
+            && !self.session.forbids_reruns()
             && !matches!(message.request, Request::Sync | Request::Flush)
         {
             let (start, output_before) = (self.cursor, self.output.held_bytes());

@@ -104,6 +104,10 @@ impl Conversation {
         if unit.retries >= RIDES_MAX.min(self.session.retries) || self.cursor.skip > 0 {
             return None;
         }
+        // A convoy would commit without its session's lock.
+        if self.session.pinned {
+            return None;
+        }
         // Its Bind has yet to be refused.
         if self.chain.is_lost {
             return None;

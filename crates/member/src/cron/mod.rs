@@ -14,6 +14,7 @@ use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
+use interlock_link::SCHEDULED_RUN_LOCK;
 use jiff::Timestamp;
 use tokio::task::{self, AbortHandle, JoinError, JoinSet};
 use tokio::time::sleep;
@@ -29,10 +30,6 @@ use crate::postgres::settings::is_preloaded;
 
 /// The keys of the advisory lock that the scheduler holds. The first spells "cron".
 const SCHEDULER_LOCK: &str = "1668444014, 1";
-
-/// Each run holds this one, shared. If the group gives up on the run's member, the lock is lost and
-/// the run can commit nothing more, so it cannot overlap those of the next scheduler.
-const RUNS_LOCK: &str = "1668444014, 2";
 
 /// A scheduler whose statements have failed for this long cancels its runs, and makes way.
 const FAILING_TIME_MAX: Duration = Duration::from_secs(30);
@@ -209,7 +206,12 @@ impl Scheduler<'_> {
         let mut session =
             JobSession::open(&self.member.gateway, &task.role, &task.database).await?;
         if task.database == self.member.config.database {
-            session.run(&format!("SELECT pg_catalog.pg_advisory_lock_shared({RUNS_LOCK})")).await?;
+            // If the group gives up on this member, the lock is lost and the run can commit nothing
+            // more, so it cannot overlap those of the next scheduler.
+            let [high, low] = SCHEDULED_RUN_LOCK;
+            session
+                .run(&format!("SELECT pg_catalog.pg_advisory_lock_shared({high}, {low})"))
+                .await?;
         }
         Ok(session)
     }

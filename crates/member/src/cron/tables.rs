@@ -5,10 +5,10 @@ use jiff::tz::Offset;
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, Error, Row};
 
+use super::SCHEDULER_LOCK;
 use super::schedule::Minute;
 use super::session::Outcome;
 use super::timetable::Job;
-use super::{RUNS_LOCK, SCHEDULER_LOCK};
 use crate::member::Member;
 
 pub const IS_INSTALLED: &str = "SELECT FROM pg_extension WHERE extname = 'pg_cron'";
@@ -118,7 +118,8 @@ impl Tables {
         );
         let Some(row) = self.query(&sql, &[]).await?.pop() else { return Ok(None) };
         // This waits until no run of the last scheduler can commit any more.
-        self.0.batch_execute(&format!("SELECT pg_advisory_xact_lock({RUNS_LOCK})")).await?;
+        let [high, low] = interlock_link::SCHEDULED_RUN_LOCK;
+        self.0.batch_execute(&format!("SELECT pg_advisory_xact_lock({high}, {low})")).await?;
         self.0.batch_execute(INSTALL).await?;
         self.0.batch_execute(FAIL_ORPHANS).await?;
         Ok(Some(row.try_get::<_, i64>(0)?.max(1) as usize))
