@@ -25,4 +25,4 @@ def _guarded(self: Any, kind: Any, error: Any, traceback: Any) -> None:
         raise OperationalError("the connection was lost before the end of the atomic block")
 
 
-transaction.Atomic.__exit__ = _guarded
+transaction.Atomic.__exit__ = _guarded  # type: ignore[method-assign]

@@ -6,8 +6,6 @@ and the fixes named here come of reading. The README's [known issues](../README.
 
 ## Doubled or lost
 
-- **lib/pq stores a lone statement twice when its member is killed** (K360, `lib-pq-books-a-sale-twice`). It turns the end of the stream into `driver.ErrBadConn`, and `database/sql` sends the statement again to a live member.
-  A connection that is reset gives an error instead, so a reset is left to try. The tests have no Go.
 - **On 18, `pg_restore_relation_stats` is confirmed and lost beside a schema change** (K341, `restored-statistics-vanish-beside-a-schema-change`). `guard::check_catalog` excuses every write to a catalog
   after one, and the hand-off rolls it back. Refuse the function itself.
 - **A replica that has warned of voters that went back later copies their data** (`warning-replica-wipes-itself-when-the-lead-moves`). [The fix](bugs/voters-that-go-back-overwrite-the-others.md) remembers the false leader only in memory. It needs a mark on the replica's disk.
@@ -50,9 +48,6 @@ and the fixes named here come of reading. The README's [known issues](../README.
 
 - **On 18, a rival fails a `COMMIT` under a key `WITHOUT OVERLAPS`** (K339, `temporal-key-fails-a-commit`). An optimistic delete claims no old value of such a key, and so passes the buyer's lock.
 - **A row's holder that needs a backend gets `40001` after 6 s, if its own waiters fill the pool** (K270). [That deadline](bugs/holder-queues-behind-its-waiters.md) mended a hang. An edge for the pool in the search for deadlocks is left to try.
-- **A pg_cron job that meets a sale fails, and is not run again** (K356, `cron-job-is-lost-to-a-sale`). The scheduler's advisory lock pins its session, and a pinned session's work is never rerun.
-- **A planned restart fails 24 of 24 logins behind the shipped HAProxy** (K355, `planned-restart-turns-away-logins-behind-haproxy`). The member refuses logins on an open port before the balancer's checks have noticed. Close the port, or fail `/ready` sooner.
-- **After a load has ended, a member closes its only client as overloaded** (K357, `quiet-member-closes-its-only-client-as-overloaded`). `Balancer::should_close` asks for a queue only to begin closing, and should to go on.
 - **Whole rows that outlast the commit of their transaction's `ADD COLUMN` get `22P07`,** as in a temporary table or a held cursor (K340, `rows-that-outlast-a-new-column-cannot-be-read`).
   From PostgreSQL 15.20 on a value bears its type's version, and the replay of the change gives the type another. Refuse such a transaction.
 - **`move-in` refuses certificates that libpq accepts** (K313, `move-in-refuses-certificates-that-libpq-accepts`): those of version 1, a root as the server's own, or a host only in the common name. webpki takes none of them.

@@ -93,7 +93,7 @@ The worst are among the README's [known issues](../README.md#known-issues). Thes
 
 - Types that an older build created [have different OIDs on each member](bugs/type-oids-differ-between-members.md), until the group is founded anew from a backup.
 - A thousand logins at once cost their host about ten seconds of processor time in libpq, for SCRAM, so the last can take over 2 s. One that takes 10 s is closed, where PostgreSQL allows 60 s.
-- An index can be invalid on some members only. That changes plans and not answers, and `interlock check` reports it.
+- An index can be invalid on some members only. That changes plans and not answers, and `interlock check` names it without failing.
 
 ## Suspected, and not shown
 

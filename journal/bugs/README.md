@@ -17,7 +17,6 @@ Worst first, as in the README's [known issues](../../README.md#known-issues), wh
 ### Lost commits
 
 - [A `COMMIT` fails, and a library takes that for a sale](failed-commit-passes-for-a-sale.md)
-- [psycopg 3 and Django confirm a sale if its member dies in an inner rollback](inner-rollback-hides-a-lost-sale.md)
 - [A consumer that compares the feed's transaction ids with a snapshot's skips sales](feed-ids-do-not-fit-snapshots.md)
 - [A machine that goes back in time with its memory can vote with an old log, and a sale can be lost](machine-goes-back-with-its-memory.md)
 - [A disk that drops flushed writes can hide that it has](disk-drops-the-evidence.md)
@@ -25,7 +24,6 @@ Worst first, as in the README's [known issues](../../README.md#known-issues), wh
 ### Wrong answers
 
 - [One member's numbers pass for the group's](local-numbers-pass-for-the-groups.md)
-- [`interlock check` says that sound voters differ beside an index build](check-accuses-a-member-that-builds-an-index.md)
 - [A later statement can miss a name that has just been created](later-statement-misses-a-new-name.md)
 - [Unnamed cursors are numbered by the backend](cursors-are-numbered-by-the-backend.md)
 
@@ -34,7 +32,6 @@ Worst first, as in the README's [known issues](../../README.md#known-issues), wh
 - [After a power cut on all members, one dead server keeps sales stopped](one-dead-server-after-a-power-cut.md)
 - [After a power cut a member reads every active table before it votes](power-cut-costs-a-scan.md)
 - [With one member dead, a commit that no member can apply stops all sales](failing-commit-waits-for-a-dead-member.md)
-- [A renewal drops the load balancer's name from the certificates](renewal-drops-the-balancers-name.md)
 - [A row filter on a `regclass`, or another encoding than UTF-8, stops a subscriber](feed-stops-a-subscriber.md)
 - [Sales stop until a transfer is whole, if another member dies during it](majority-waits-for-a-transfer.md)
 - [A concurrent index build that crashes PostgreSQL does so on every member](concurrent-build-crashes-every-member.md)

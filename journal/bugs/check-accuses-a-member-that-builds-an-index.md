@@ -1,6 +1,6 @@
 # `interlock check` says that sound voters differ beside an index build
 
-**State:** open
+**State:** mended
 
 **Scripts:** `check-says-sound-voters-differ-beside-an-index-build` (K353).
 
@@ -10,6 +10,10 @@
 
 **Cause.** Each member makes such an index valid in its own time, and `crates/member/src/check/schema.sql` lists only valid ones.
 
-**Fix.** None has been tried yet. Left to try: leave out an index that any member is still building, or wait for it.
+**Fix.** A member lists each index that it has yet to make valid by itself. The report names it with those members, and compares it only among the others. That holds for replicas too (K216).
+The check does not wait for the build, which may take hours or never succeed.
 
-**Test.** `open::tools::check_finds_no_difference_while_one_voter_still_builds_an_index`.
+**Test.** `operations::day_two::check_finds_no_difference_while_one_voter_still_builds_an_index`, and `an_unfinished_index_is_no_difference_and_hides_none`.
+
+**Cost.** The catalog does not tell a build that is under way from one that has failed, or from an index that was [set aside](index-is-set-aside.md). Those are named too, and no longer fail the check.
+A member of 0.2.0 that builds an index is still accused, and a check that it runs shows a newer member's index as `unfinished`, and as a difference.

@@ -1,6 +1,6 @@
 # A renewal drops the load balancer's name from the certificates
 
-**State:** open
+**State:** mended
 
 **Scripts:** `renewal-drops-the-balancers-name` (K354).
 
@@ -10,6 +10,8 @@
 
 **Cause.** `crates/interlock/src/certificate.rs` takes the names from the command line alone, and `renew` does not compare them with those that it replaces.
 
-**Fix.** None has been tried yet. Left to try: keep the old certificate's names, or refuse to drop one unless told to.
+**Fix.** Without `--alias`, `certificate issue` and `member add` take the aliases of the signing member's certificate. Another member may have more, so `renew` refuses a certificate that lacks one of the old one's, before it changes anything. `--drop-aliases` overrides that.
 
-**Test.** `open::tools::a_renewed_certificate_keeps_the_load_balancers_name`.
+**Test.** `operations::day_two::a_renewed_certificate_loses_an_alias_only_on_request`.
+
+**Cost.** A renewal that replaces an alias on purpose needs the option.

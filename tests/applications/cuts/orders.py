@@ -11,5 +11,5 @@ def serve(sell):
         try:
             sell(int(line))
             print("confirmed", flush=True)
-        except Exception as error:
+        except Exception as error:  # noqa: BLE001
             print(ascii(error), flush=True)

@@ -317,7 +317,7 @@ impl Conversation {
         Some(Step::Consumed(message.length))
     }
 
-    /// A pinned session has state that a rollback does not undo, so nothing of it is run twice.
+    /// Nothing is run twice in a session with state that a rollback does not undo.
     fn begin_unit(&mut self, message: Message) {
         let deferred = match &self.transaction {
             Transaction::None => false,
