@@ -9,6 +9,7 @@ mod failing_disks;
 mod failover;
 mod forks;
 pub mod forming;
+mod head_starts;
 mod lost_writes;
 mod membership;
 mod memory;

@@ -357,6 +357,7 @@ fn holds_a_victim_of(void: Position) -> Failure {
 /// If PostgreSQL has crashed, what was under way may be the cause.
 impl Drop for ApplyLoop {
     fn drop(&mut self) {
+        self.shared.hooks.crashes.lock().reach(self.schedule.applied());
         if let Some(under_way) = self.schedule.under_way() {
             self.shared.hooks.crashes.lock().interrupt(under_way);
         }

@@ -119,6 +119,8 @@ pub struct JobSession {
     has_changed_schema: bool,
     /// It has done so by SQL, whose effect may depend on the release of PostgreSQL.
     pub has_run_statement: bool,
+    /// It tells the group when it waits for a reader.
+    pub votes: bool,
     /// Its place in the group's graph of waits.
     _edge: Option<WorkerEdge>,
 }
@@ -147,6 +149,7 @@ impl JobSession {
             summary: Summary::default(),
             has_changed_schema: false,
             has_run_statement: false,
+            votes: false,
             _edge,
         })
     }
@@ -230,7 +233,7 @@ impl JobSession {
                 event = connection.next() => event,
                 () = tokio::time::sleep(pause) => {
                     let has_readers = blockers.clear_way(pid, precedence, &mut lock_wait).await?;
-                    if let Some(vote) = wait.update(has_readers, Instant::now()) {
+                    if let Some(vote) = wait.update(has_readers && self.votes, Instant::now()) {
                         let vote = Command::Job(self.source.job, JobCommand::Vote(vote));
                         self.context.shared.announce(vote);
                     }

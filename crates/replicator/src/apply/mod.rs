@@ -3,6 +3,7 @@
 mod applier;
 mod blockers;
 mod failed_batch;
+mod head_starts;
 mod job_session;
 mod record;
 mod schedule;
@@ -29,6 +30,7 @@ pub use voids::confirmation_of;
 
 use self::applier::Applier;
 use self::blockers::Blockers;
+use self::head_starts::HeadStarts;
 use self::record::CommitClock;
 use self::schedule::{Batch, Next, Schedule};
 use self::voids::Voids;
@@ -129,6 +131,7 @@ struct ApplyLoop {
     /// When the last commit that was read had been proposed.
     last_proposed_at: Option<i64>,
     workers: Workers,
+    head_starts: HeadStarts,
     /// Entries that are not all applied yet, each with its last position.
     entries: VecDeque<(Position, Index)>,
     /// Answers for this process that wait for their position to be applied.
@@ -177,7 +180,9 @@ impl ApplyLoop {
         if let Some(suspects) = shared.hooks.crashes.lock().suspects() {
             schedule.isolate(suspects);
         }
+        let head_starts = HeadStarts::after(shared.hooks.crashes.lock().reached());
         Ok(Self {
+            head_starts,
             locks: LockService::new(shared.clone(), lock_notes, machine.certifier.roster()),
             sequences: SequenceService::new(shared.clone()),
             voids: Voids::start(&shared),
@@ -221,6 +226,7 @@ impl ApplyLoop {
             self.locks.take_notes();
             self.shed_jobs();
             let awaits_recovery = self.start_trials();
+            let awaits_votes = self.give_head_starts(awaits_recovery);
             let limit = *pace.borrow_and_update();
             self.publish(limit);
             // The appliers' tasks run only when this one gives way, and a lock manager is seldom out of notes.
@@ -230,6 +236,7 @@ impl ApplyLoop {
             let paced = self.replies.front().is_some_and(|&(position, ..)| position > limit);
             let capped = self.cap > 0 && self.schedule.has_waiting();
             let reads = self.schedule.has_room() && !self.shared.is_paused.load(Relaxed);
+            let looks_ahead = awaits_votes && !self.schedule.has_room();
             tokio::select! {
                 biased;
                 Some(ended) = self.busy.join_next() => match ended.expect("an applier panicked") {
@@ -264,6 +271,13 @@ impl ApplyLoop {
                 _ = standings.changed(), if awaits_recovery => {}
                 _ = pace.changed(), if paced => {}
                 () = async { tokio::time::sleep(CAP_STEP).await }, if capped => {}
+                looked = self.head_starts.look_ahead(&self.shared.peer, self.machine.index),
+                    if looks_ahead =>
+                {
+                    looked?;
+                    // The log may be ready for ever, and the appliers' tasks share this thread.
+                    tokio::task::yield_now().await;
+                }
             }
         }
     }
@@ -333,6 +347,7 @@ impl ApplyLoop {
                     if ending.source.is_none() {
                         self.workers.roll_back(ending.job);
                     }
+                    self.head_starts.ended(ending.job, position, ending.source);
                     let aborted = |error: JobError| Reply::Aborted(error.into());
                     (ending.waiter, ending.outcome.map_or_else(aborted, Reply::Verdict))
                 });
@@ -417,6 +432,30 @@ impl ApplyLoop {
             open.iter().filter(|job| job.source.prepared_at <= applied && !job.source.is_shed());
         due.for_each(|job| self.workers.start_trial(job));
         false
+    }
+
+    /// Has a member that is out of service begin, without a vote, the jobs that the others tried at this
+    /// place of the log. Says whether an open one waits until some member is known to have got through it.
+    fn give_head_starts(&mut self, awaits_recovery: bool) -> bool {
+        let (applied, standing) = (self.schedule.applied(), self.shared.standing());
+        while let Some((position, source)) = self.head_starts.next_committed(applied) {
+            if standing != Standing::Online && self.schedule.is_yet_to_come(position) {
+                self.workers.give_head_start(&source);
+            }
+        }
+        if standing != Standing::Recovering {
+            self.head_starts.stop_looking();
+        }
+        let mut awaits_votes = false;
+        for job in self.machine.jobs.open().iter().filter(|_| awaits_recovery) {
+            if job.source.prepared_at <= applied && self.head_starts.allows(&job.source) {
+                match self.head_starts.is_vouched_for(job) {
+                    true => self.workers.give_head_start(&job.source),
+                    false => awaits_votes = true,
+                }
+            }
+        }
+        awaits_votes
     }
 
     async fn dispatch(&mut self) {

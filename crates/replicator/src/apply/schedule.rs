@@ -125,6 +125,11 @@ impl Schedule {
         self.certified >= self.dispatched
     }
 
+    /// Whether the commit at `position` is neither in PostgreSQL nor under way.
+    pub fn is_yet_to_come(&self, position: Position) -> bool {
+        position > self.dispatched
+    }
+
     pub fn has_room(&self) -> bool {
         self.waiting.len() < WAITING_TASKS_MAX && self.waiting_bytes < WAITING_BYTES_MAX
     }

@@ -75,9 +75,17 @@ impl Workers {
 
     /// Starts to try a job, unless that has been done. Everything before it must be applied.
     pub fn start_trial(&mut self, job: &Job) {
-        self.running.entry(job.id()).or_insert_with(|| {
-            Worker::start(self.context.clone(), job.source.clone(), job.spec.clone())
-        });
+        if self.running.get(&job.id()).is_none_or(|it| !it.votes) {
+            let spec = Some(job.spec.clone());
+            let worker = Worker::start(self.context.clone(), job.source.clone(), spec);
+            self.running.insert(job.id(), worker);
+        }
+    }
+
+    /// The same without a vote, for a job that the others have tried.
+    pub fn give_head_start(&mut self, source: &Source) {
+        let start = || Worker::start(self.context.clone(), source.clone(), None);
+        self.running.entry(source.job).or_insert_with(start);
     }
 
     pub fn context(&self) -> Arc<WorkerContext> {
@@ -95,8 +103,8 @@ impl Workers {
         batch: Batch,
     ) -> impl Future<Output = Result<(), Failure>> + use<> {
         let started = self.running.remove(&source.job);
-        let mut worker = started
-            .unwrap_or_else(|| Worker::start(self.context.clone(), source, JobSpec::default()));
+        let mut worker =
+            started.unwrap_or_else(|| Worker::start(self.context.clone(), source, None));
         worker.turn.send_replace(Some(batch));
         let shared = self.context.shared.clone();
         async move {
@@ -114,13 +122,17 @@ impl Workers {
 struct Worker {
     turn: watch::Sender<Option<Batch>>,
     task: JoinHandle<Result<(), Failure>>,
+    votes: bool,
 }
 
 impl Worker {
-    fn start(context: Arc<WorkerContext>, source: Source, spec: JobSpec) -> Self {
+    /// It votes if it has a `spec`.
+    fn start(context: Arc<WorkerContext>, source: Source, spec: Option<JobSpec>) -> Self {
         let (turn, ordered) = watch::channel(None);
-        let run = Run { context, source, spec, turn: ordered, allows_earlier_release: false };
-        Self { turn, task: tokio::spawn(run.work()) }
+        let (votes, spec) = (spec.is_some(), spec.unwrap_or_default());
+        let run =
+            Run { context, source, spec, votes, turn: ordered, allows_earlier_release: false };
+        Self { turn, task: tokio::spawn(run.work()), votes }
     }
 
     async fn end(&mut self) -> Result<(), Failure> {
@@ -138,6 +150,8 @@ struct Run {
     context: Arc<WorkerContext>,
     source: Source,
     spec: JobSpec,
+    /// Otherwise it works off a backlog: it logs nothing, and is not paced.
+    votes: bool,
     /// Set once the job has committed in the log, and all before it is applied.
     turn: watch::Receiver<Option<Batch>>,
     /// No other member has applied the job, so this one cannot differ from any by doing it on a later release of PostgreSQL.
@@ -149,7 +163,7 @@ impl Run {
         if self.source.is_shed() {
             return Err(Failure::Log(format!("it had no room to keep job {}", self.source.job)));
         }
-        let mut tried = self.try_and_vote().await;
+        let mut tried = if self.votes { self.try_and_vote().await } else { self.try_ahead().await };
         let batch = self.await_turn().await;
         let (mut retries, mut attempt) = (Retries::default(), Attempt::Decided);
         loop {
@@ -179,6 +193,19 @@ impl Run {
                     return Err(failure);
                 }
             }
+        }
+    }
+
+    /// Tries the job once. After any trouble it is done at its commit, which knows what to make of that.
+    async fn try_ahead(&mut self) -> Option<JobSession> {
+        if self.turn.borrow().is_some() {
+            return None;
+        }
+        let mut session = self.replay(Attempt::Trial).await.ok()?;
+        tokio::select! {
+            biased;
+            _ = self.await_turn() => Some(session),
+            () = session.lost() => None,
         }
     }
 
@@ -280,6 +307,7 @@ impl Run {
         let (context, turn) = (self.context.clone(), self.turn.clone());
         let begun = JobSession::begin(context, self.source.clone(), turn, spec).await;
         let mut session = begun.map_err(Interruption::NoBackend)?;
+        session.votes = self.votes;
         let pid = session.pid();
         tokio::select! {
             biased;
@@ -322,6 +350,7 @@ impl Run {
             }
             if let Some(percent) = pieces.percent_read()
                 && attempt == Attempt::Trial
+                && self.votes
                 && reported_at.elapsed() >= PROGRESS_PERIOD
             {
                 reported_at = Instant::now();
@@ -350,6 +379,9 @@ impl Run {
 
     /// Yields only until the job's turn comes. From then on, all other commits wait for it.
     async fn until_due(&self, yielding: impl Future<Output = ()>) {
+        if !self.votes {
+            return;
+        }
         let mut turn = self.turn.clone();
         tokio::select! {
             biased;

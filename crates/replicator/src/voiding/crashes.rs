@@ -15,9 +15,19 @@ pub struct Crashes {
     count: u32,
     /// What the last replicator left unfinished, until it is known why that one ended.
     interrupted: Option<RangeInclusive<Position>>,
+    /// The furthest that any replicator had applied. No job that was prepared later had begun.
+    reached: Position,
 }
 
 impl Crashes {
+    pub(crate) fn reach(&mut self, applied: Position) {
+        self.reached = self.reached.max(applied);
+    }
+
+    pub(crate) fn reached(&self) -> Position {
+        self.reached
+    }
+
     pub(crate) fn interrupt(&mut self, under_way: RangeInclusive<Position>) {
         self.interrupted = Some(under_way);
     }
