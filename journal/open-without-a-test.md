@@ -22,18 +22,10 @@ and the fixes named here come of reading. The README's [known issues](../README.
 - **`auto` and `local` reads go by their member's rights,** so a revoked role can read on one that is behind. [The fix](bugs/transaction-commits-by-a-revoked-right.md) covers their commits, and synchronized reads.
 - **From 17 on, `inactive_since` and the other new columns of `pg_replication_slots` are null** (K320, `alert-on-inactive-slots-never-fires-on-17`). `list_slots` fills only those of 15.
 
-## Disks
-
-- **A slot that nobody reads fills every disk at once, and cannot then be dropped** (K268, `stalled-consumer-fills-every-disk-and-cannot-be-dropped`). `retention_bytes` goes by the volume's size, and should go by its free room.
-- **A recipient on a slow link fills its donor's disk, and sales stop** (K274, `slow-recipient-fills-its-donors-disk`). `Upload::run` compares the unsent WAL with the free room only between rounds. It should give up within one.
-- **A recipient fills its own disk with the copy's WAL, and never tries again** (K275, `recipient-fills-its-own-disk-and-never-tries-again`). `Supervisor::lacks_room` waits for room that only the next attempt would free. Delete that WAL first.
-- **An unreadable block of PostgreSQL's WAL or tables keeps a member down after a crash** (K333). Only [the log's part](bugs/unreadable-block-keeps-a-member-down.md) is mended. `wal::inspect` should count a read error as damage.
-
 ## Outages
 
 - **A user's table, view or type in the schema `interlock` keeps an upgraded group down,** if a later format takes its name, such as `lock_waits` (K338, `view-named-lock-waits-keeps-an-upgraded-group-down`).
   The migration fails at every start, and the old release refuses the directory. `FREE_NAMES` renames only functions, and should rename these too.
-- **A member that returns never catches up if the load comes in large commits** (K273, `returning-member-repeats-large-commits-one-at-a-time-and-never-catches-up`). While it recovers it applies jobs one at a time, where the others try 24 at once.
 - **With any slot, 25 small rows of an unpublished table stop all sales for 15 s** (`feed-prints-unpublished-rows-and-stops-all-sales`). Their JSON has numbers like `1e131000`, and every applier prints them as 3 GB of text
   (`RowRecorder::record`). Record the stored bytes, and let the reader print them.
 

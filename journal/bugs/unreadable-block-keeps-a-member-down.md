@@ -1,4 +1,4 @@
-# One unreadable block of the log kept a member down
+# One unreadable block of the log or the database kept a member down
 
 **State:** mended
 
@@ -18,6 +18,7 @@
 
 **Rejected.** To set the segment aside at any read error would give up commits if all members' volumes failed for a moment.
 
-**Not mended.** A block of PostgreSQL's WAL or tables that cannot be read after a crash still keeps the member down, until it is wiped.
+**PostgreSQL's files** had the same fault, since the member reads the WAL and the tables after a crash. A block that fails twice there, by the same test of the volume, makes the database count as a torn copy (`member/src/storage/bad_blocks.rs`).
+Zeros would not do: they pass for the end of the WAL, or for a new page. It costs a copy of the pages that differ. The tests are `a_member_fetches_the_database_if_its_wal_has_a_bad_block_after_a_crash` and its twin for a table.
 
 **Independent attack,** by reading: the log's small files have no checksums, so only segments are read this way now. The script could not finish here, since ext4 turned read-only at its ninth failure.

@@ -65,7 +65,7 @@ fn is_unreadable(error: &io::Error) -> bool {
 }
 
 /// Fails unless the device under `dir` stores a block, and gives it back.
-fn probe(dir: &Path) -> io::Result<()> {
+pub fn probe(dir: &Path) -> io::Result<()> {
     let path = dir.join(format!("{PROBE}-{:?}", std::thread::current().id()));
     let file =
         fs::File::options().read(true).write(true).create(true).truncate(true).open(&path)?;

@@ -23,6 +23,7 @@ mod witness;
 
 use std::io;
 
+pub use bad_blocks::probe;
 use bytes::Bytes;
 pub use disk::{Directory, Disk, File};
 pub use log::{Log, Opened, Repair, Write};

@@ -1,6 +1,7 @@
 //! Promise 1, when a real member's write or flush of the log ends in an I/O error.
 
 use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
 
 use interlock_dev::{Disk, DiskFailure, Rig};
 use interlock_tests::{Group, Load, MemberId, State, eventually, wait_until};
@@ -114,6 +115,36 @@ fn a_member_fetches_the_part_of_its_log_that_lies_in_a_bad_block() {
     set_failure(&group, 3, Some(DiskFailure::Block));
     group.restart(3);
     group.assert_identical();
+}
+
+/// Member 3 loses its power, and cannot then read a block of this file.
+fn a_database_has_a_bad_block(file: fn(&Group) -> PathBuf) {
+    let group = Group::start_rigged(3, &[Rig::Disks]);
+    group.run("CREATE TABLE sale AS SELECT generate_series(1, 1000) id");
+    group.assert_identical();
+    group.backdoor(3).run("SELECT pg_switch_wal(); CHECKPOINT");
+    group.session(3).run("UPDATE sale SET id = -id");
+    group.backdoor(3).run("SELECT pg_switch_wal()");
+    let file = file(&group);
+    group.cut_power(3);
+    std::fs::set_permissions(file, PermissionsExt::from_mode(0o1600)).unwrap();
+    set_failure(&group, 3, Some(DiskFailure::Block));
+    group.restart(3);
+    group.assert_identical();
+    assert!(group.log(3).contains("the disk has a bad block"), "{}", group.log(3));
+}
+
+#[test]
+fn a_member_fetches_the_database_if_its_wal_has_a_bad_block_after_a_crash() {
+    a_database_has_a_bad_block(|group| {
+        let redo = "SELECT redo_wal_file FROM pg_control_checkpoint()";
+        group.data_dir(3).join("pg/pg_wal").join(group.backdoor(3).value(redo))
+    });
+}
+
+#[test]
+fn a_member_fetches_the_database_if_a_table_has_a_bad_block_after_a_crash() {
+    a_database_has_a_bad_block(|group| group.table_file(3, "sale"));
 }
 
 #[test]

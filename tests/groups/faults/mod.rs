@@ -17,6 +17,7 @@ mod old_disks;
 mod open_jobs;
 mod recovery;
 mod restarts;
+mod room_for_sales;
 mod screening;
 pub mod slow_members;
 pub mod small_disks;

@@ -10,10 +10,10 @@ use interlock_tests::{
 };
 
 /// A small file system of its own.
-struct SmallDisk(PathBuf);
+pub struct SmallDisk(PathBuf);
 
 impl SmallDisk {
-    fn mount(at: &Path) -> Self {
+    pub fn mount(at: &Path) -> Self {
         Self::mount_with("size=400m", at)
     }
 
@@ -24,12 +24,12 @@ impl SmallDisk {
         Self(at.to_owned())
     }
 
-    fn resize(&self, size: &str) {
+    pub fn resize(&self, size: &str) {
         run(Command::new("mount").args(["-o", &format!("remount,size={size}")]).arg(&self.0))
             .succeeds();
     }
 
-    fn leave(&self, free_bytes: u64) {
+    pub fn leave(&self, free_bytes: u64) {
         let disk = nix::sys::statvfs::statvfs(&self.0).unwrap();
         let used_bytes = (disk.blocks() - disk.blocks_free()) * disk.fragment_size();
         self.resize(&(used_bytes + free_bytes).to_string());

@@ -17,6 +17,7 @@ pub use interlock_replicator::RecordedCommit;
 use interlock_writeset::Position;
 pub use jiff::Timestamp;
 pub(crate) use pgbackrest::{PgBackRest, StanzaInfo};
+pub(crate) use queue::Segments;
 pub(crate) use reader::RestorePlan;
 use serde::{Deserialize, Serialize};
 

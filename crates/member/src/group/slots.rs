@@ -20,6 +20,9 @@ const PERIOD: Duration = Duration::from_secs(1);
 const RETENTION: Size = Size::gigabytes(32);
 const VOLUMES_PER_RETENTION: u64 = 10;
 
+/// A slot that holds back less is not what fills a disk, so a lack of room never costs it.
+const BLAME_BYTES_MIN: u64 = 32 << 20;
+
 /// The feed is vacuumed each time that this much has been deleted. So its pages are used again while
 /// they are still in memory.
 const VACUUM_BYTES_MIN: i64 = 16 << 20;
@@ -81,7 +84,6 @@ async fn tend_while_any(member: &Member) -> Result<()> {
     let client = member.postgres.connect().await?;
     // The planner's figures for the feed are always out of date.
     run(&client, "SET enable_seqscan = off; SET enable_bitmapscan = off").await?;
-    let retention_bytes = retention_bytes(member);
     let (mut trimmed, mut dead_bytes) = (0, 0);
     loop {
         // A job goes on recording if the last slot is dropped meanwhile.
@@ -90,6 +92,9 @@ async fn tend_while_any(member: &Member) -> Result<()> {
             codec::decode(&call(&client, Request::Survey).await?)
                 .map_err(failed("list the slots"))?;
         let (has_slots, unneeded) = (!list.is_empty(), unneeded.0.cast_signed());
+        let retained_bytes = list.iter().map(|it| it.retained_bytes).max().unwrap_or(0);
+        let retention_bytes =
+            wanted_bytes(member).min(affordable_bytes(retained_bytes, member.dir.spare_bytes()));
         member.show_slots(Slots { list, retention_bytes });
 
         let deleted = client.query_one(TRIM, &[&trimmed, &unneeded, &has_slots]).await;
@@ -117,7 +122,13 @@ async fn tend_while_any(member: &Member) -> Result<()> {
     }
 }
 
-fn retention_bytes(member: &Member) -> u64 {
+/// The feed may take half of the room that there would be without it. Losing a slot takes a commit, and
+/// trimming the feed logs its pages once more.
+fn affordable_bytes(retained_bytes: u64, spare_bytes: u64) -> u64 {
+    retained_bytes.midpoint(spare_bytes).max(BLAME_BYTES_MIN)
+}
+
+fn wanted_bytes(member: &Member) -> u64 {
     let usual = || RETENTION.0.min(member.dir.volume_bytes() / VOLUMES_PER_RETENTION);
     member.config.replication.slot_retention.map_or_else(usual, |it| it.0)
 }

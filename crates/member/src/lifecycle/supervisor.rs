@@ -21,7 +21,8 @@ use crate::error::{Error, Result, failed, is_out_of_space, may_pass};
 use crate::group::peer_rpc;
 use crate::member::Member;
 use crate::postgres::orphans::OldFiles;
-use crate::postgres::{Cause, Hangs, Server, gaps, temporary_files, wal, watch_for_hang};
+use crate::postgres::{Cause, Hangs, Server, gaps, kept_wal, temporary_files, wal, watch_for_hang};
+use crate::storage::bad_blocks;
 use crate::storage::data_dir::PG;
 use crate::storage::files::{self, in_background};
 use crate::{State, stop_hazard, transfer};
@@ -140,6 +141,9 @@ impl Supervisor {
                 && let Err(error) = temporary_files::empty(&self.member.dir).await
             {
                 tracing::warn!("PostgreSQL's temporary files may stay: {error}");
+            }
+            if let Err(error) = transfer::discard_wal(&self.member).await {
+                tracing::warn!("the WAL of an unfinished transfer may stay: {error}");
             }
             sleep(pause).await;
             pause = (pause * 2).min(PAUSE_MAX);
@@ -284,13 +288,17 @@ impl Supervisor {
             member.dir.make_private(PG)?;
             crate::archive::forget_unless_archiving(&member)?;
             member.dir.accept_database()?;
-            if gaps::allowed_bytes(&member.config).is_none()
-                && let Some(path) = gaps::search_and_close(&member.dir.path(PG))?
-            {
-                member.dir.distrust_database()?;
-                return Err(Error::Failed(format!("{path:?} depends on WAL that is lost")));
+            if gaps::allowed_bytes(&member.config).is_some() {
+                return Ok(());
             }
-            Ok(())
+            let search = || gaps::search_and_close(&member.dir.path(PG));
+            let damage = match bad_blocks::try_reading(&member.dir, search)? {
+                Ok(None) => return Ok(()),
+                Ok(Some(path)) => format!("{path:?} depends on WAL that is lost"),
+                Err(bad_block) => bad_block.to_string(),
+            };
+            member.dir.distrust_database()?;
+            Err(Error::Failed(damage))
         })
         .await
     }
@@ -345,6 +353,7 @@ impl Supervisor {
             hang = watch_for_hang(&member.postgres, silent) => Trouble::Passing(hang),
             hang = self.hangs.watch(&member) => Trouble::Hang(hang),
             never = wal::note_flushes(&member.postgres) => match never {},
+            never = kept_wal::bound(&member.postgres) => match never {},
             never = crate::group::upgrade::follow(&member) => match never {},
             never = crate::archive::keep_archiving(&member) => match never {},
             reason = unsound => {

@@ -2,9 +2,13 @@
 
 use std::io::Write;
 use std::process::{Command, Stdio};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, killpg};
+use nix::unistd::Pid;
 
 use interlock_link::SYSTEM_ROLE;
-use nix::sys::signal::Signal;
 
 use super::{Postgres, manifest};
 use crate::error::{Context, Error, Result};
@@ -92,6 +96,32 @@ pub fn run_to_end(command: &mut Command, input: &str) -> Result<String> {
 
 /// The same, for a program that errors should call `name`.
 pub fn run_named(name: &str, command: &mut Command, input: &str) -> Result<String> {
+    run_beside(name, command, input, |_, _| {})
+}
+
+/// Runs a program that forks, and ends it with the first error that `objection` has meanwhile.
+pub fn run_unless(
+    name: &str,
+    command: &mut Command,
+    objection: impl Fn() -> Option<Error> + Sync,
+) -> Result<String> {
+    const PERIOD: Duration = Duration::from_millis(20);
+    let mut raised = None;
+    let ran = run_beside(name, command, "", |group, ended| {
+        while raised.is_none() && ended.recv_timeout(PERIOD) == Err(RecvTimeoutError::Timeout) {
+            raised = objection().inspect(|_| _ = killpg(group, Signal::SIGKILL));
+        }
+    });
+    raised.map_or(ran, Err)
+}
+
+/// `watch` gets the program's process id, and a channel that closes at its end.
+fn run_beside(
+    name: &str,
+    command: &mut Command,
+    input: &str,
+    watch: impl FnOnce(Pid, Receiver<()>) + Send,
+) -> Result<String> {
     let action = format!("run {name}");
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().doing(&action)?;
@@ -99,6 +129,8 @@ pub fn run_named(name: &str, command: &mut Command, input: &str) -> Result<Strin
     let output = std::thread::scope(|scope| {
         // A program that stops reading has failed, and says why.
         scope.spawn(move || stdin.write_all(input.as_bytes()));
+        let ((_running, ended), pid) = (channel(), Pid::from_raw(child.id().cast_signed()));
+        scope.spawn(move || watch(pid, ended));
         child.wait_with_output().doing(&action)
     })?;
     if output.status.success() {

@@ -10,7 +10,7 @@ use interlock_writeset::Position;
 use super::source_settings;
 use crate::config::Size;
 use crate::error::{Context, Error, Result};
-use crate::postgres::{PORT, Postgres, run_named};
+use crate::postgres::{PORT, Postgres, run_unless};
 use crate::storage::data_dir::{DataDir, PG};
 use crate::storage::files;
 use crate::{Config, State, admin};
@@ -69,7 +69,10 @@ fn copy(config: &Config, target: &Path, life: Option<String>) -> Result<()> {
     let rate = config.replication.transfer_rate.min(RATE_MAX);
     command.arg(format!("--max-rate={}k", rate.0 >> 10));
     command.args(["--username", SYSTEM_ROLE, "--wal-method=stream", "--checkpoint=fast"]);
-    run_named("pg_basebackup", command.arg("--pgdata").arg(target), "")?;
+    let fills = "could not back up: it would fill the member's own disk; choose another volume";
+    run_unless("pg_basebackup", command.arg("--pgdata").arg(target), || {
+        postgres.dir.shares_a_short_volume_with(target).then(|| Error::Failed(fills.into()))
+    })?;
     if life.is_none() || life != life_of_postgres(config) {
         return Err(Error::Failed(
             "could not back up: the member's PostgreSQL has restarted meanwhile; try again".into(),

@@ -19,6 +19,7 @@
 use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
 use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -57,6 +58,9 @@ const LOCK_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// Less room than this counts as a full disk: it is four segments of PostgreSQL's WAL.
 const FREE_BYTES_MIN: u64 = 64 << 20;
+
+/// What a slot, a transfer or a backup leaves free for sales, as a large write does.
+const RESERVE_BYTES: u64 = 96 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Label {
@@ -320,6 +324,18 @@ impl DataDir {
     /// What is free on the volume that holds the database.
     pub fn free_database_bytes(&self) -> u64 {
         free_bytes(&self.root)
+    }
+
+    /// What that volume has free beyond the reserve for sales.
+    pub fn spare_bytes(&self) -> u64 {
+        self.free_database_bytes().saturating_sub(RESERVE_BYTES)
+    }
+
+    /// Whether `path` is on the volume of the database or the log, and that is down to the reserve for sales.
+    pub fn shares_a_short_volume_with(&self, path: &Path) -> bool {
+        let device = |path: &Path| fs::metadata(path).map(|it| it.dev()).ok();
+        let is_shared = [PG, LOG].iter().any(|name| device(&self.path(name)) == device(path));
+        is_shared && free_bytes(path) < RESERVE_BYTES
     }
 
     /// How much log to keep for others: `wanted_bytes`, if its volume is large enough.

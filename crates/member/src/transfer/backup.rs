@@ -11,6 +11,7 @@ use tokio_postgres::types::PgLsn;
 
 use super::pages::{self, PAGE_BYTES};
 use super::{ListedFile, Listing, Version};
+use crate::archive::Segments;
 use crate::error::{Context, Error, Result, failed};
 use crate::member::Member;
 use crate::storage::files::{self, in_background};
@@ -63,6 +64,8 @@ impl Backup {
                             (SELECT setting::int FROM pg_settings WHERE name = 'segment_size')
                      FROM pg_backup_start('state transfer', true) AS lsn";
         let row = client.query_one(start, &[]).await.map_err(failed("start a backup"))?;
+        // The slot began at the checkpoint before.
+        advance(&client, &slot, row.get(0)).await?;
         let checksums = row
             .get::<_, bool>(2)
             .then(|| Checksums { segment_blocks: row.get::<_, i32>(3).cast_unsigned() });
@@ -82,16 +85,16 @@ impl Backup {
         Ok((row.get(0), self.wal_files(rest, row.get(1)).await?))
     }
 
-    /// The segments that were completed since the last call. The caller must send them, and then
-    /// [`release`](Self::release) the position that comes with them.
-    pub async fn full_segments(&mut self) -> Result<(Vec<(String, u64)>, PgLsn)> {
+    /// The segments that were completed since the last call. The caller must send them, and
+    /// [`release`](Self::release) each.
+    pub async fn full_segments(&mut self) -> Result<Vec<(String, u64)>> {
         // The last flushed byte, which unlike the end of the WAL is never on a segment's boundary.
-        let now = "SELECT lsn - 1, pg_walfile_name(lsn - 1) FROM pg_current_wal_flush_lsn() AS lsn";
+        let now = "SELECT pg_walfile_name(lsn - 1) FROM pg_current_wal_flush_lsn() AS lsn";
         let row = self.client.query_one(now, &[]).await.map_err(failed("look at the WAL"))?;
         let full = "name >= $1 AND name < $2 AND length(name) = 24";
-        let segments = self.wal_files(full, row.get(1)).await?;
-        self.next_segment = row.get(1);
-        Ok((segments, row.get(0)))
+        let segments = self.wal_files(full, row.get(0)).await?;
+        self.next_segment = row.get(0);
+        Ok(segments)
     }
 
     /// Whether the WAL that is kept for this backup is more than PostgreSQL would keep anyway.
@@ -102,10 +105,15 @@ impl Backup {
         Ok(row.map_err(failed("look at the WAL"))?.get(0))
     }
 
-    pub async fn release(&self, lsn: PgLsn) -> Result<()> {
-        let advance = "SELECT pg_replication_slot_advance($1, $2)";
-        let advanced = self.client.execute(advance, &[&self.slot, &lsn]).await;
-        advanced.map(drop).map_err(failed("release the WAL"))
+    /// Whether its backend has ended, as [`crate::postgres::kept_wal`] sees to when room is short.
+    pub fn is_given_up(&self) -> bool {
+        self.client.is_closed()
+    }
+
+    /// Keeps no WAL up to the end of this file any more, if it is a segment.
+    pub async fn release(&self, name: &str, bytes: u64) -> Result<()> {
+        let Some((_, number)) = Segments::parse(name, bytes) else { return Ok(()) };
+        advance(&self.client, &self.slot, ((number + 1) * bytes).into()).await
     }
 
     async fn wal_files(&self, condition: &str, last: &str) -> Result<Vec<(String, u64)>> {
@@ -116,6 +124,11 @@ impl Backup {
         let rows = rows.map_err(failed("list the WAL"))?;
         Ok(rows.iter().map(|row| (row.get(0), row.get::<_, i64>(1).cast_unsigned())).collect())
     }
+}
+
+async fn advance(client: &Client, slot: &str, lsn: PgLsn) -> Result<()> {
+    let advance = "SELECT pg_replication_slot_advance($1, $2)";
+    client.execute(advance, &[&slot, &lsn]).await.map(drop).map_err(failed("release the WAL"))
 }
 
 fn list(root: &Path, dir: &Path, settled_before: i64, listing: &mut Listing) -> io::Result<()> {

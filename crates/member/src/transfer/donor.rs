@@ -238,11 +238,8 @@ impl Upload {
 
         let (mut wal_bytes, mut done_at_first) = (0, None);
         while let Want::Wal = within(SILENCE_MAX, receive(&mut self.stream)).await? {
-            let (segments, lsn) = self.with_heartbeats(backup.full_segments()).await?;
+            let segments = self.with_heartbeats(backup.full_segments()).await?;
             let bytes = segments.iter().map(|(_, len)| len).sum::<u64>();
-            if bytes > member.dir.free_bytes() {
-                return Err(Error::Failed(OUTGROWN.into()));
-            }
             // What came during the backup's checkpoint has no pieces to be compared with.
             wal_bytes += done_at_first.map_or(0, |_| bytes);
             let done = sources.done_bytes.load(Relaxed);
@@ -252,10 +249,7 @@ impl Upload {
             {
                 pays.send_replace(true);
             }
-            if !segments.is_empty() {
-                self.send_wal(segments, &backup).await?;
-                backup.release(lsn).await?;
-            }
+            self.send_wal(segments, &backup).await?;
             self.send(Part::WalSent).await?;
         }
         let (label, segments) = self.with_heartbeats(backup.stop()).await?;
@@ -267,7 +261,7 @@ impl Upload {
         for (name, size) in segments {
             let source = self.open(&Path::new("pg_wal").join(&name), backup).await?;
             for offset in (0..size).step_by(PIECE_BYTES_MAX) {
-                if self.is_for_replica && backup.keeps_extra_wal().await? {
+                if backup.is_given_up() || self.is_for_replica && backup.keeps_extra_wal().await? {
                     return Err(Error::Failed(OUTGROWN.into()));
                 }
                 let len = PIECE_BYTES_MAX.min((size - offset) as usize);
@@ -276,6 +270,8 @@ impl Upload {
                 let patch = in_background(read).await?;
                 self.send(Part::Wal { name: name.clone(), offset, len, patch }).await?;
             }
+            // This fails if the slot has gone, and the file may then have been used again as it was read.
+            backup.release(&name, size).await?;
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
@@ -61,6 +62,8 @@ pub struct Download {
     wanted: Mutex<std::vec::IntoIter<usize>>,
     figures: Arc<Mutex<Figures>>,
     paced_until: Mutex<Instant>,
+    /// The WAL that has been stored.
+    wal_bytes: AtomicU64,
     /// Held for writing while the WAL goes first.
     right_of_way: RwLock<()>,
 }
@@ -104,7 +107,11 @@ impl Download {
             }
             self.figures.lock().wal_bytes += patch.len() as u64;
             let (incoming, path) = (self.incoming.clone(), Path::new("pg_wal").join(name));
+            let stored = self.wal_bytes.fetch_add(len as u64, Relaxed);
             in_background(move || {
+                if offset == 0 {
+                    incoming.require_room_beside(stored)?;
+                }
                 let listed = ListedFile { path, len: u64::MAX, version: None };
                 let new = pages::apply(&[], &patch, len).ok_or_else(unexpected)?;
                 incoming.write(
@@ -171,6 +178,7 @@ pub async fn download(
         wanted: Mutex::new(wanted.into_iter()),
         figures: figures.clone(),
         paced_until: Mutex::new(Instant::now()),
+        wal_bytes: 0.into(),
         right_of_way: RwLock::default(),
     });
     let streams = rate.div_ceil(STREAM_RATE).min(STREAMS_MAX);

@@ -10,6 +10,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use interlock_writeset::MemberId;
 use nix::errno::Errno;
@@ -21,6 +22,7 @@ use tokio::sync::OwnedMutexGuard;
 
 use super::{ListedFile, Listing, Version};
 use crate::error::{Context, Error, Result};
+use crate::member::Member;
 use crate::storage::data_dir::{CERTIFIER, DataDir, INCOMING};
 use crate::storage::files;
 
@@ -31,6 +33,12 @@ const FLUSH_BYTES: u64 = 4 << 20;
 
 /// Smaller files are flushed together at the end, and compared again after an interruption.
 const LARGE_FILE_BYTES_MIN: u64 = 1 << 20;
+
+/// Less WAL than this is not what fills a disk, and another attempt would have as much.
+const BLAME_BYTES_MIN: u64 = 64 << 20;
+
+/// The WAL leaves this much for the log, and for the last segment.
+const MARGIN_BYTES: u64 = 24 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub struct Progress {
@@ -47,11 +55,24 @@ impl Progress {
     }
 }
 
+/// Frees the room of the WAL that a failed attempt has left. The next is a new backup, with its own.
+pub async fn discard_wal(member: &Member) -> Result<()> {
+    let exclusive = member.incoming.clone().lock_owned().await;
+    let wal = member.dir.path(INCOMING).join("pg_wal");
+    files::in_background(move || {
+        let _exclusive = exclusive;
+        files::remove(&wal)
+    })
+    .await
+}
+
 /// Its methods block.
 pub struct Incoming {
     dir: Arc<DataDir>,
     root: PathBuf,
     progress: Mutex<Progress>,
+    /// How much larger the donor's files are than those here.
+    missing_bytes: AtomicI64,
     /// Work in the background outlives an attempt that is abandoned, and must not meet the next.
     _exclusive: OwnedMutexGuard<()>,
 }
@@ -75,7 +96,13 @@ impl Incoming {
             bytes_done: 0,
             finished: BTreeMap::new(),
         }));
-        Ok(Self { root: dir.path(INCOMING), dir, progress, _exclusive: lock })
+        Ok(Self {
+            root: dir.path(INCOMING),
+            dir,
+            progress,
+            missing_bytes: 0.into(),
+            _exclusive: lock,
+        })
     }
 
     /// Removes all that the donor does not have, and returns the numbers of the files to compare.
@@ -83,8 +110,10 @@ impl Incoming {
         let mut progress = self.progress.lock();
         let mut earlier = std::mem::take(&mut progress.finished);
         let mut unfinished = Vec::new();
-        for (number, ListedFile { path, version, .. }) in listing.files.iter().enumerate() {
+        for (number, ListedFile { path, version, len }) in listing.files.iter().enumerate() {
             let own = fs::symlink_metadata(self.path(path)?).ok().map(|it| Version::of(&it));
+            let missing = len.cast_signed() - own.map_or(0, |it| it.len.cast_signed());
+            self.missing_bytes.fetch_add(missing, Relaxed);
             match earlier.remove(path).filter(|&then| Some(then) == version.zip(own)) {
                 Some(versions) => drop(progress.finished.insert(path.clone(), versions)),
                 None => unfinished.push(number),
@@ -175,6 +204,22 @@ impl Incoming {
             Ok(())
         };
         write().on("write", &self.root.join(&listed.path))
+    }
+
+    /// Counts bytes by which a listed file has grown.
+    pub fn count_growth(&self, bytes: usize) {
+        self.missing_bytes.fetch_sub(bytes as i64, Relaxed);
+    }
+
+    /// Fails once this much WAL has left no room for the rest of the files.
+    pub fn require_room_beside(&self, wal_bytes: u64) -> Result<()> {
+        let needed = MARGIN_BYTES.saturating_add_signed(self.missing_bytes.load(Relaxed).max(0));
+        // What would not fit without the WAL either may yet do so on a volume that compresses.
+        let shortfall = needed.saturating_sub(self.dir.free_database_bytes());
+        if wal_bytes > BLAME_BYTES_MIN && (1..=wal_bytes).contains(&shortfall) {
+            return Err(Error::Failed("its WAL leaves no room here for the rest".into()));
+        }
+        Ok(())
     }
 
     pub fn save_progress(&self, bytes_done: u64) -> Result<()> {

@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use donor::{Donations, donate, willingness};
+pub use incoming::discard_wal;
 use interlock_peer::LogBase;
 pub use pieces::serve as serve_pieces;
 pub use recipient::{OVERFLOWED, accept_copy, examine, secure_database};

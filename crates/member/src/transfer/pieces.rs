@@ -116,6 +116,7 @@ async fn store_next(
     let Part::Patch(patch) = next_part(stream).await? else { return Err(unexpected()) };
     let new = pages::apply(&old, &patch, len).ok_or_else(unexpected)?;
     download.incoming.write((&file, &download.listing.files[number]), offset, (&old, &new))?;
+    download.incoming.count_growth(new.len().saturating_sub(old.len()));
     download.pace(len, patch.len()).await;
     Ok(())
 }

@@ -25,6 +25,7 @@ use crate::group::peer_rpc::{
 use crate::member::Member;
 use crate::postgres::wal::{self, Finding};
 use crate::postgres::{HighWater, gaps};
+use crate::storage::bad_blocks;
 use crate::storage::data_dir::{CERTIFIER, PG};
 use crate::storage::files::in_background;
 use crate::{State, Transfer};
@@ -48,12 +49,14 @@ pub fn examine(member: &Member) -> Result<Files> {
     let database = &dir.path(PG);
     let high_water = HighWater::read(&member.config, database);
     let gap_bytes = gaps::allowed_bytes(&member.config);
-    let finding = wal::inspect(&dir.path(""), high_water, gap_bytes)?;
-    if let Finding::EndsEarly(end) = finding {
+    let inspect = || wal::inspect(&dir.path(""), high_water, gap_bytes);
+    let finding = bad_blocks::try_reading(dir, inspect)?.inspect_err(|it| tracing::warn!("{it}"));
+    if let Ok(Finding::EndsEarly(end)) = finding {
         tracing::warn!("PostgreSQL's WAL cannot be read past {end}, but its data has got further");
     }
+    // A block that cannot be read may hide just that.
+    let ends_early = matches!(finding, Ok(Finding::EndsEarly(_)) | Err(_));
     // Gaps are forgotten below, and what they have shown must not be.
-    let ends_early = matches!(finding, Finding::EndsEarly(_));
     if gaps::has_lost_page(database) || ends_early && !gaps::load(database)?.is_empty() {
         tracing::warn!("the database depends on WAL that is lost");
         dir.distrust_database()?;
@@ -64,7 +67,7 @@ pub fn examine(member: &Member) -> Result<Files> {
     if is_copy && !is_sealed {
         wal::remove_doubts(database)?;
         gaps::forget(database)?;
-    } else if let (Finding::Unproven(end), Some(bytes)) = (&finding, gap_bytes) {
+    } else if let (Ok(Finding::Unproven(end)), Some(bytes)) = (&finding, gap_bytes) {
         gaps::add(database, end, bytes)?;
     }
     Ok(Files {

@@ -143,11 +143,23 @@ ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
     return syscall(SYS_pwrite64, file, bytes, count, offset);
 }
 
-ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
-    enum { BLOCK_BYTES = 4096 };
+static bool has_bad_block(int file) {
     struct stat found;
-    bool is_bad = offset < 2 * BLOCK_BYTES && offset + count > BLOCK_BYTES && suffers(BLOCK_IS_BAD, file)
-        && !fstat(file, &found) && found.st_mode & S_ISVTX;
-    if (is_bad || suffers(READS_FAIL, file)) return fail();
+    return disk && disk->failure == BLOCK_IS_BAD && !fstat(file, &found) && found.st_mode & S_ISVTX;
+}
+
+static bool meets_second_block(off64_t offset, size_t count) {
+    enum { BLOCK_BYTES = 4096 };
+    return offset < 2 * BLOCK_BYTES && offset + count > BLOCK_BYTES;
+}
+
+ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
+    if ((has_bad_block(file) && meets_second_block(offset, count)) || suffers(READS_FAIL, file)) return fail();
     return syscall(SYS_pread64, file, bytes, count, offset);
+}
+
+// A member reads PostgreSQL's files by this name.
+ssize_t read(int file, void *bytes, size_t count) {
+    if (has_bad_block(file) && meets_second_block(lseek(file, 0, SEEK_CUR), count)) return fail();
+    return syscall(SYS_read, file, bytes, count);
 }
