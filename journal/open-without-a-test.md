@@ -31,8 +31,6 @@ and the fixes named here come of reading. The README's [known issues](../README.
 
 ## Slowness
 
-- **After a pause of half a second, a hot train with tickets of 20 kB sells half, for good** (K271, `one-pause-leaves-a-hot-train-without-convoys-for-good`). **With any slot, a hot seat map of 16 kB sells a quarter** (K272, `slot-takes-a-hot-seat-map-out-of-its-convoys`).
-  A convoy passes 1 MB, and `Heat::cannot_ride` then has its whole shape run alone for a second. A full convoy should only end.
 - **An `INSERT` that outlasts 3.7 million other writes slows to 15 rows a second** (K276, `insert-beside-the-peak-never-ends`). `history::find_rival` reads the whole history for each row.
 - **Beside light sales, an `INSERT` of 100,000 rows takes 27 s, and not 1.5** (K277, `insert-asks-its-member-twice-for-each-row-beside-sales`). Two checks from different positions flush each other's batch in `check_later_from`. Keep a batch for each.
 

@@ -115,7 +115,7 @@ pub const LOGIN_ROLE_SETTING: &str = "interlock.login_role";
 /// A transaction that writes this many rows is a batch, and gets a fence if it loses.
 pub const BATCH_ROWS_MIN: usize = 64;
 
-/// Runs before each rider of a convoy, and after the last.
+/// Runs before each rider of a convoy, and after the last. The first byte of its result says how full the convoy is, in percent.
 pub const BOARD_SQL: &str = "SELECT interlock.board($1) /* gateway */";
 
 /// What the gateway makes of that text if a client sends it. It is refused, unless a test rehearses a convoy.
@@ -124,6 +124,9 @@ pub const CLIENTS_BOARD_SQL: &str = "SELECT interlock.board($1)";
 /// How that fails if the rider before it did something that could reach the next. PostgreSQL
 /// defines this code and never raises it. One of our own would not survive pgrx's error handling.
 pub const CANNOT_RIDE_SQLSTATE: &str = "03000";
+
+/// How it fails, or the hand-off does, if the last rider has made the convoy too large. The code is of the same kind.
+pub const CONVOY_FULL_SQLSTATE: &str = "0B000";
 
 /// The message of a `40001` after which the gateway runs nothing again. The schema change kept a table's
 /// writers out while it waited for a transaction that may be idle, and so would each further attempt.

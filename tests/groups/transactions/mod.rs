@@ -12,6 +12,7 @@ pub mod crowds;
 pub mod distant_locks;
 mod equality;
 mod first_writer;
+mod full_convoys;
 mod gone_holders;
 mod hermitage;
 pub mod hot_rows;

@@ -10,6 +10,7 @@ use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, IntoDatum, PgSqlErrorC
 use crate::capture::convoy::{
     BOARD_FUNCTION, UNFIT, begin_rider, is_running, refuse_at_once, refuse_caught_error, refuse_job,
 };
+use crate::capture::transaction;
 use crate::locks::owed;
 use crate::pg::backend::{Local, now};
 use crate::pg::error::fail;
@@ -36,7 +37,7 @@ pub fn define() {
     );
 }
 
-/// Takes the next rider, and returns the last one's sequence memory if that has changed.
+/// Takes the next rider. Returns how full the convoy is, and then the last one's sequence memory if that has changed.
 unsafe fn board(call: FunctionCallInfo) -> Datum {
     // SAFETY: plain globals, and the function is strict and takes a `bytea`.
     let next = unsafe {
@@ -69,10 +70,10 @@ unsafe fn board(call: FunctionCallInfo) -> Datum {
     if locks == RiderLocks::First {
         owed::forbid();
     }
-    let (mut left, mut begun_at) = (Vec::new(), None);
+    let (mut left, mut begun_at) = (vec![transaction::percent_of_job()], None);
     if let Some(next) = next {
         if currval::take_changed() {
-            left = codec::encode(&currval::saved());
+            left.extend(codec::encode(&currval::saved()));
         }
         currval::restore(codec::decode(next.sequence_memory).expect("a backend has encoded it"));
         begun_at = next.begun_at;

@@ -4,7 +4,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use interlock_link::{BOARD_SQL, CANNOT_RIDE_SQLSTATE, Rider, RiderLocks, Session};
+use interlock_link::{
+    BOARD_SQL, CANNOT_RIDE_SQLSTATE, CONVOY_FULL_SQLSTATE, Rider, RiderLocks, Session,
+};
 use interlock_wire::backend::*;
 use interlock_wire::frontend::Request;
 use interlock_wire::{Frame, diagnostic_field};
@@ -12,7 +14,7 @@ use interlock_writeset::codec;
 
 use super::rider::{BatchOutcome, BatchedTransaction, name_of};
 use super::statements::{Form, Statement};
-use super::{Conversation, Parameters};
+use super::{Conversation, OUTPUT_BYTES_MAX, Parameters};
 
 const BOARD_NAME: &[u8] = b"board";
 
@@ -25,7 +27,29 @@ const BOARD_COLUMNS: &[u8] = b"\0\x01board\0\0\0\0\0\0\0\0\0\0\x11\xff\xff\xff\x
 pub enum Breakdown {
     /// This rider was running, and this is what becomes of it.
     Rider(usize, BatchOutcome),
+    /// With this rider, the writes or the replies were too large. Those before it fit.
+    Full(usize),
     Whole,
+}
+
+impl Breakdown {
+    /// What it means for a convoy of so many riders that was cut off because it had said too much.
+    pub fn with_full_output(self, riders: usize) -> Self {
+        match self {
+            Self::Rider(at, BatchOutcome::Alone) => Self::Full(at),
+            Self::Whole => Self::Full(riders - 1),
+            other => other,
+        }
+    }
+}
+
+/// What a convoy that has got to its end has said.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Dealt {
+    /// What each rider is to get if it commits.
+    pub arrivals: Vec<BatchOutcome>,
+    /// How much of their room the writes have taken, or the replies if that is more.
+    pub percent_full: usize,
 }
 
 impl Conversation {
@@ -88,36 +112,50 @@ fn put_board(
     Request::Execute { portal: b"", rows_max: 0 }.put(out);
 }
 
-/// Deals out all that a convoy's conversation has said, as its riders are to get it if it commits.
-pub fn deal(output: &[u8], trips: &[&BatchedTransaction]) -> Result<Vec<BatchOutcome>, Breakdown> {
-    let mut output = Output(output);
-    output.statement(|_| {}).map_err(|arrival| match arrival {
-        BatchOutcome::Unfit => Breakdown::Rider(0, arrival),
+/// Deals out all that a convoy's conversation has said.
+pub fn deal(output: &[u8], trips: &[&BatchedTransaction]) -> Result<Dealt, Breakdown> {
+    let percent_full = (100 * output.len()).div_ceil(OUTPUT_BYTES_MAX);
+    let mut output = Output { rest: output, rider: 0, percent_full };
+    output.statement(|_| {}).map_err(|breakdown| match breakdown {
+        Breakdown::Rider(_, BatchOutcome::Unfit) => breakdown,
         _ => Breakdown::Whole,
     })?;
-    let arrivals = trips
-        .iter()
-        .enumerate()
-        .map(|(rider, trip)| output.trip(trip).map_err(|arrival| Breakdown::Rider(rider, arrival)));
-    let arrivals = arrivals.collect::<Result<_, _>>()?;
-    match std::iter::from_fn(|| output.next()).any(|frame| frame.tag() == ERROR_RESPONSE) {
-        true => Err(Breakdown::Whole),
-        false => Ok(arrivals),
+    let arrivals = trips.iter().map(|trip| output.trip(trip)).collect::<Result<_, _>>()?;
+    let error = std::iter::from_fn(|| output.next()).find(|frame| frame.tag() == ERROR_RESPONSE);
+    match error.map(|frame| blame(frame, trips.len() - 1)) {
+        None => Ok(Dealt { arrivals, percent_full: output.percent_full }),
+        Some(full @ Breakdown::Full(_)) => Err(full),
+        Some(_) => Err(Breakdown::Whole),
     }
 }
 
-struct Output<'a>(&'a [u8]);
+fn blame(error: Frame, rider: usize) -> Breakdown {
+    let arrival = match diagnostic_field(error.body(), b'C') {
+        Some(b"40001") => BatchOutcome::Lost,
+        Some(code) if code == CANNOT_RIDE_SQLSTATE.as_bytes() => BatchOutcome::Unfit,
+        Some(code) if code == CONVOY_FULL_SQLSTATE.as_bytes() => return Breakdown::Full(rider),
+        _ => BatchOutcome::Alone,
+    };
+    Breakdown::Rider(rider, arrival)
+}
+
+struct Output<'a> {
+    rest: &'a [u8],
+    /// Whose replies come next.
+    rider: usize,
+    percent_full: usize,
+}
 
 impl<'a> Output<'a> {
     fn next(&mut self) -> Option<Frame<'a>> {
-        let frame = Frame::first(self.0, usize::MAX).ok()??;
-        self.0 = &self.0[frame.bytes().len()..];
+        let frame = Frame::first(self.rest, usize::MAX).ok()??;
+        self.rest = &self.rest[frame.bytes().len()..];
         Some(frame)
     }
 
     /// The call that follows a trip fires its deferred triggers, and so belongs to it.
-    fn trip(&mut self, trip: &BatchedTransaction) -> Result<BatchOutcome, BatchOutcome> {
-        let (mut replies, mut sequence_memory) = (Vec::new(), Vec::new());
+    fn trip(&mut self, trip: &BatchedTransaction) -> Result<BatchOutcome, Breakdown> {
+        let (mut replies, mut sequence_memory, mut percent_full) = (Vec::new(), Vec::new(), 0);
         for _ in 0..trip.executes {
             self.statement(|frame| {
                 if !(trip.is_simple
@@ -127,25 +165,25 @@ impl<'a> Output<'a> {
                 }
             })?;
         }
-        self.statement(|frame| match frame.tag() {
-            NOTICE_RESPONSE => replies.extend(frame.bytes()),
-            // After the number of columns, and the length of the one.
-            DATA_ROW => sequence_memory = frame.body().get(6..).unwrap_or_default().to_vec(),
+        // After the number of columns, and the length of the one.
+        self.statement(|frame| match (frame.tag(), frame.body().get(6..)) {
+            (NOTICE_RESPONSE, _) => replies.extend(frame.bytes()),
+            (DATA_ROW, Some([percent, memory @ ..])) => {
+                (percent_full, sequence_memory) = (*percent, memory.to_vec());
+            }
             _ => {}
         })?;
+        self.rider += 1;
+        self.percent_full = self.percent_full.max(percent_full.into());
         Ok(BatchOutcome::Committed { replies, sequence_memory })
     }
 
-    fn statement(&mut self, mut each: impl FnMut(Frame)) -> Result<(), BatchOutcome> {
+    fn statement(&mut self, mut each: impl FnMut(Frame)) -> Result<(), Breakdown> {
         loop {
             // A convoy that took too long, or said too much, was cut off.
-            let frame = self.next().ok_or(BatchOutcome::Alone)?;
+            let frame = self.next().ok_or(Breakdown::Rider(self.rider, BatchOutcome::Alone))?;
             if frame.tag() == ERROR_RESPONSE {
-                return Err(match diagnostic_field(frame.body(), b'C') {
-                    Some(b"40001") => BatchOutcome::Lost,
-                    Some(code) if code == CANNOT_RIDE_SQLSTATE.as_bytes() => BatchOutcome::Unfit,
-                    _ => BatchOutcome::Alone,
-                });
+                return Err(blame(frame, self.rider));
             }
             each(frame);
             if matches!(frame.tag(), COMMAND_COMPLETE | PORTAL_SUSPENDED) {
@@ -178,7 +216,8 @@ mod tests {
         let simple =
             BatchedTransaction { executes: 1, is_simple: true, ..BatchedTransaction::default() };
         let pipeline = BatchedTransaction { executes: 2, ..BatchedTransaction::default() };
-        let deal = |tags, code| deal(&messages(tags, code), &[&simple, &pipeline]);
+        let deal =
+            |tags, code| deal(&messages(tags, code), &[&simple, &pipeline]).map(|it| it.arrivals);
         let gets =
             |tags| BatchOutcome::Committed { replies: messages(tags, ""), sequence_memory: vec![] };
         assert_eq!(deal("2DC 12nC 2NDC 2DC2Ds 2DC", ""), Ok(vec![gets("CN"), gets("2DC2Ds")]));
@@ -195,5 +234,8 @@ mod tests {
         assert_eq!(deal("2DC 12nC 2DC 2D", ""), Err(Breakdown::Rider(1, BatchOutcome::Alone)));
         assert_eq!(deal("!Z", "25006"), Err(Breakdown::Whole));
         assert_eq!(deal("2DC 12nC 2DC 2C2C 2DC !Z", "54000"), Err(Breakdown::Whole));
+        assert_eq!(deal("2DC 12nC 2!Z", CONVOY_FULL_SQLSTATE), Err(Breakdown::Full(0)));
+        assert_eq!(deal("2DC 12nC 2DC 2C2C 2!Z", CONVOY_FULL_SQLSTATE), Err(Breakdown::Full(1)));
+        assert_eq!(deal("2DC 12nC 2DC 2C2C 2DC !Z", CONVOY_FULL_SQLSTATE), Err(Breakdown::Full(1)));
     }
 }

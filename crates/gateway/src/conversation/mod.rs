@@ -56,7 +56,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub use backend::{Backend, OPEN_SESSION_OID, Parameters};
-pub use convoy::{Breakdown, deal};
+pub use convoy::{Breakdown, Dealt, deal};
 use interlock_link::{Abandoned, ClientState, Session};
 use interlock_replicator::Standing;
 use interlock_wire::Diagnostic;

@@ -729,8 +729,8 @@ fn a_rider_learns_how_its_unnamed_statement_was_described() {
     convoy.idle.as_mut().unwrap().keep((board, 0), backend::Slot::NOTHING, Duration::ZERO);
     convoy.backend_gets();
     convoy.backend_says("2 D CSELECT 1 t\0\0 n 2 CUPDATE 2 D CSELECT ZI");
-    let mut arrivals = deal(convoy.conversation.for_client().writable(), &[&trip]).unwrap();
-    it.conversation.leave_convoy(arrivals.remove(0));
+    let mut dealt = deal(convoy.conversation.for_client().writable(), &[&trip]).unwrap();
+    it.conversation.leave_convoy(dealt.arrivals.remove(0));
     assert_eq!(it.client_gets(), "1 2 C ZI");
     assert_eq!(it.conversation.statements.types_if_rowless(b"").as_deref(), Some(NO_TYPES));
 }

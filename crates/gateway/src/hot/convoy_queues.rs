@@ -49,10 +49,10 @@ impl<Route: Clone + Eq + Hash, Rider> Lines<Route, Rider> {
         line.remove(line.iter().position(is_it)?)
     }
 
-    /// The conductor's turn has come. It takes no more than it has time for, if that is known.
-    pub fn depart(&mut self, route: &Route, time_for: Option<usize>) -> (Vec<Rider>, Conductor) {
+    /// The conductor's turn has come. It takes no more than it has time and room for, if that is known.
+    pub fn depart(&mut self, route: &Route, riders_max: Option<usize>) -> (Vec<Rider>, Conductor) {
         let mut riders = Vec::from(self.0.remove(route).unwrap_or_default());
-        let room = time_for.unwrap_or(RIDERS_MAX).min(RIDERS_MAX);
+        let room = riders_max.unwrap_or(RIDERS_MAX).min(RIDERS_MAX);
         let behind = riders.split_off(riders.len().min(room));
         (riders, self.put_back(route, behind))
     }

@@ -349,6 +349,13 @@ impl Heat {
         }
     }
 
+    /// Likewise by how full so many riders have made one.
+    pub fn fit_convoys_to_size(&mut self, shape: Fingerprint, riders: usize, percent_full: usize) {
+        if let Some(lead) = self.leads.get_mut(&shape) {
+            lead.run_times.fit_size(riders, percent_full);
+        }
+    }
+
     /// A convoy has run riders in a row who would otherwise work side by side, and queue only for their locks.
     pub fn weigh_serial_run(&mut self, shape: Fingerprint, run: TimedRun, now: Duration) {
         if let Some(lead) = self.leads.get_mut(&shape)

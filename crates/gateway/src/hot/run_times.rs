@@ -1,4 +1,4 @@
-//! What follows from how long the convoys of one shape take to run.
+//! What follows from how long the convoys of one shape take to run, and from how full they get.
 
 use std::time::Duration;
 
@@ -10,6 +10,9 @@ pub const RUN_TIME_MAX: Duration = Duration::from_millis(250);
 
 /// Only a convoy with a follower can show that there is time for more.
 const RIDERS_MIN: usize = 2;
+
+/// A convoy is sized to get this full, which leaves room for riders that are larger than the last.
+const PERCENT_FULL_AIM: usize = 75;
 
 /// Verdicts for which a first rider may wait, at its barrier and at the hot row.
 const FIRST_RIDERS_WAITS: u32 = 2;
@@ -27,21 +30,27 @@ pub struct TimedRun {
 
 #[derive(Default)]
 pub struct RunTimes {
-    riders_max: Option<usize>,
+    time_for: Option<usize>,
+    room_for: Option<usize>,
     slow_time: Duration,
 }
 
 impl RunTimes {
-    /// So many should be through in half of the time that a convoy has.
+    /// So many should be through in half of the time that a convoy has, and not fill it.
     pub fn riders_max(&self) -> Option<usize> {
-        self.riders_max
+        self.time_for.into_iter().chain(self.room_for).min()
+    }
+
+    /// Only the last convoy counts, so that a large rider shrinks no more than the next.
+    pub fn fit_size(&mut self, riders: usize, percent_full: usize) {
+        self.room_for = Some((riders * PERCENT_FULL_AIM / percent_full.max(1)).max(1));
     }
 
     pub fn fit(&mut self, run: TimedRun, pace: Pace) {
         // The time of a first rider is mostly that of its waits.
         if run.riders >= RIDERS_MIN {
             let room = (pace.stretch(RUN_TIME_MAX) / 2).div_duration_f64(run.took);
-            self.riders_max = Some(((run.riders as f64 * room) as usize).max(RIDERS_MIN));
+            self.time_for = Some(((run.riders as f64 * room) as usize).max(RIDERS_MIN));
         }
     }
 
@@ -76,6 +85,22 @@ mod tests {
         assert_eq!(limit_after(run(6, 180), 8), Some(8));
         assert_eq!(limit_after(run(2, 250), 0), Some(2));
         assert_eq!(limit_after(run(2, 2), 0), Some(125));
+    }
+
+    #[test]
+    fn a_convoy_takes_as_many_riders_as_the_last_had_room_for() {
+        let mut times = RunTimes::default();
+        let mut limit_after = |riders, percent_full| {
+            times.fit_size(riders, percent_full);
+            times.riders_max()
+        };
+        assert_eq!(limit_after(48, 100), Some(36));
+        assert_eq!(limit_after(36, 75), Some(36));
+        assert_eq!(limit_after(1, 100), Some(1));
+        assert_eq!(limit_after(1, 2), Some(37));
+        assert_eq!(limit_after(1, 0), Some(75));
+        times.fit(run(24, 250), Pace(0));
+        assert_eq!(times.riders_max(), Some(12));
     }
 
     #[test]

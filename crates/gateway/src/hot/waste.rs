@@ -11,6 +11,8 @@ pub enum RunYield {
     Wasted,
     /// It was wasted, and has kept its line waiting for a holder.
     Stalled,
+    /// It was wasted on a first rider that is too large by itself.
+    Oversized,
 }
 
 #[derive(Default)]
@@ -22,7 +24,7 @@ impl Waste {
         self.0 = match run {
             RunYield::Committed(riders) => self.0.saturating_sub(riders.saturating_sub(1)),
             RunYield::Wasted => self.0 + 1,
-            RunYield::Stalled => self.0 + WASTED_RUNS_MAX / 2,
+            RunYield::Stalled | RunYield::Oversized => self.0 + WASTED_RUNS_MAX / 2,
         };
         let is_too_much = self.0 >= WASTED_RUNS_MAX;
         if is_too_much {
@@ -45,6 +47,8 @@ mod tests {
         };
         assert_eq!(runs_until_barred(&[Wasted]), Some(8));
         assert_eq!(runs_until_barred(&[Stalled]), Some(2));
+        assert_eq!(runs_until_barred(&[Oversized]), Some(2));
+        assert_eq!(runs_until_barred(&[Oversized, Committed(5)]), None);
         assert_eq!(runs_until_barred(&[Wasted, Committed(1)]), Some(15));
         assert_eq!(runs_until_barred(&[Wasted, Wasted, Committed(3)]), None);
     }

@@ -22,7 +22,9 @@ use super::lease::{Committing, Lease, PoolRole, Standby};
 use super::precedence::{Outcome, Precedence};
 use super::turns::{claims_of, queue_for};
 use super::{Attachment, now};
-use crate::conversation::{BatchOutcome, BatchedTransaction, Breakdown, Conversation, Need, deal};
+use crate::conversation::{
+    BatchOutcome, BatchedTransaction, Breakdown, Conversation, Dealt, Need, deal,
+};
 use crate::hot::{
     Conductor, Fingerprint, Fingerprints, PLACE_PATIENCE, RUN_TIME_MAX, RunYield, TimedRun,
 };
@@ -124,8 +126,8 @@ impl Convoy {
         let mut turn = queue_for(&self.attachment, &self.route.keys).await.ok();
         let mut ready = self.get_ready(&seat, &mut turn).await;
         let hot = &self.attachment.hot;
-        let time_for = self.route.shape.and_then(|shape| hot.with(|heat| heat.riders_max(shape)));
-        let (mut riders, next) = hot.lines.lock().depart(&self.route, time_for);
+        let riders_max = self.route.shape.and_then(|shape| hot.with(|heat| heat.riders_max(shape)));
+        let (mut riders, next) = hot.lines.lock().depart(&self.route, riders_max);
         self.send_for(next);
         let mut locks = if self.session.optimistic { RiderLocks::Never } else { RiderLocks::Owed };
         // Their shape has been barred while they waited.
@@ -146,8 +148,20 @@ impl Convoy {
             let ran = self.run(&seat, &trips, locks, standby).await;
             self.note_time(TimedRun { riders: trips.len(), took: now() - began }, ran.is_ok());
             let breakdown = match ran {
-                Ok((handed_off, arrivals)) => {
+                Ok((handed_off, Dealt { arrivals, percent_full })) => {
+                    self.note_size(riders.len(), percent_full);
                     return self.commit(handed_off, turn, riders, arrivals).await;
+                }
+                Err(Breakdown::Full(0)) => {
+                    self.note(&riders, RunYield::Oversized);
+                    let _ = riders.remove(0).arrival.send(BatchOutcome::Alone);
+                    continue;
+                }
+                // That is nobody's fault. To run them alone would lengthen the line, and so fill the next.
+                Err(Breakdown::Full(at)) => {
+                    self.note_size(at, 100);
+                    self.put_back(riders.split_off(at));
+                    continue;
                 }
                 Err(breakdown) => breakdown,
             };
@@ -179,6 +193,12 @@ impl Convoy {
     fn note(&self, riders: &[Rider], run: RunYield) {
         if let Some(first) = riders.first() {
             self.attachment.hot.with(|heat| heat.note_run(&first.fingerprints, run, now()));
+        }
+    }
+
+    fn note_size(&self, riders: usize, percent_full: usize) {
+        if let Some(shape) = self.route.shape {
+            self.attachment.hot.with(|heat| heat.fit_convoys_to_size(shape, riders, percent_full));
         }
     }
 
@@ -237,7 +257,7 @@ impl Convoy {
         trips: &[&BatchedTransaction],
         locks: RiderLocks,
         standby: Standby,
-    ) -> Result<(Option<HandedOff>, Vec<BatchOutcome>), Breakdown> {
+    ) -> Result<(Option<HandedOff>, Dealt), Breakdown> {
         let conversation = Conversation::convoy(&self.session, trips, locks, rand::random());
         let mut client = Client::new(seat, &self.attachment, self.role.id, None, conversation);
         client.lease(standby.begin());
@@ -258,7 +278,12 @@ impl Convoy {
         })
         .await;
         client.count_losses();
-        let arrivals = deal(client.conversation.for_client().writable(), trips)?;
+        let has_said_too_much = is_cut_off && client.conversation.is_output_full();
+        let explain = |breakdown: Breakdown| match has_said_too_much {
+            true => breakdown.with_full_output(trips.len()),
+            false => breakdown,
+        };
+        let dealt = deal(client.conversation.for_client().writable(), trips).map_err(explain)?;
         match need {
             Need::Verdict => {
                 let (write_set, writes) =
@@ -271,11 +296,11 @@ impl Convoy {
                         _locks: client.locks,
                         rows: client.rows,
                     }),
-                    arrivals,
+                    dealt,
                 ))
             }
-            Need::Close if !is_cut_off => Ok((None, arrivals)),
-            _ => Err(Breakdown::Whole),
+            Need::Close if !is_cut_off => Ok((None, dealt)),
+            _ => Err(explain(Breakdown::Whole)),
         }
     }
 

@@ -14,7 +14,7 @@ use crate::pg::backend::Local;
 use crate::pg::catalog::{self, C_LANGUAGE, INTERNAL_LANGUAGE};
 use crate::pg::error::{fail, fail_with};
 use crate::pg::isolation;
-use interlock_link::{CANNOT_RIDE_SQLSTATE, RiderLocks};
+use interlock_link::{CANNOT_RIDE_SQLSTATE, CONVOY_FULL_SQLSTATE, RiderLocks};
 use pgrx::PgSqlErrorCode::{ERRCODE_LOCK_NOT_AVAILABLE, ERRCODE_TRANSACTION_ROLLBACK};
 use pgrx::pg_sys::{self, Oid};
 
@@ -58,8 +58,11 @@ static HAS_CAUGHT_ERROR: Local<bool> = Local::new(false);
 
 /// What followers read is checked when a job is prepared, and could change before its commit.
 pub fn refuse_job() {
-    if is_running() && transaction::has_two_phases() {
+    if is_running() && transaction::is_job() {
         refuse_at_once();
+    }
+    if is_running() && transaction::has_two_phases() {
+        fail_with(CONVOY_FULL_SQLSTATE, "cannot fit this transaction in a convoy");
     }
 }
 

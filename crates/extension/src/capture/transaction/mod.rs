@@ -465,6 +465,16 @@ pub fn has_two_phases() -> bool {
     with(|transaction| transaction.job_label().is_some())
 }
 
+/// How near it is to being a job for its size, by what has been cut so far.
+pub fn percent_of_job() -> u8 {
+    let sizes = with(|it| {
+        let claims = (it.claims.len() + it.late_claims.len(), threshold(CLAIMS_MAX));
+        [(it.changes.len(), PIECE_BYTES), (it.weight, JOB_WEIGHT_MIN), claims]
+    });
+    let percents = sizes.map(|(size, limit)| (100 * size).div_ceil(limit));
+    percents.into_iter().fold(0, usize::max).min(100) as u8
+}
+
 pub fn is_job() -> bool {
     with(|transaction| transaction.job.is_some())
 }
