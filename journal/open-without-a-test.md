@@ -29,11 +29,6 @@ and the fixes named here come of reading. The README's [known issues](../README.
 - **With any slot, 25 small rows of an unpublished table stop all sales for 15 s** (`feed-prints-unpublished-rows-and-stops-all-sales`). Their JSON has numbers like `1e131000`, and every applier prints them as 3 GB of text
   (`RowRecorder::record`). Record the stored bytes, and let the reader print them.
 
-## Slowness
-
-- **An `INSERT` that outlasts 3.7 million other writes slows to 15 rows a second** (K276, `insert-beside-the-peak-never-ends`). `history::find_rival` reads the whole history for each row.
-- **Beside light sales, an `INSERT` of 100,000 rows takes 27 s, and not 1.5** (K277, `insert-asks-its-member-twice-for-each-row-beside-sales`). Two checks from different positions flush each other's batch in `check_later_from`. Keep a batch for each.
-
 ## Needless errors
 
 - **On 18, a rival fails a `COMMIT` under a key `WITHOUT OVERLAPS`** (K339, `temporal-key-fails-a-commit`). An optimistic delete claims no old value of such a key, and so passes the buyer's lock.

@@ -5,6 +5,7 @@ mod as_postgresql;
 pub mod bulk;
 mod cancels;
 mod caught_errors;
+mod check_batches;
 pub mod commits;
 mod conflicts;
 mod constraints;

@@ -5,11 +5,13 @@
 
 use std::rc::Rc;
 
+use indexmap::IndexMap;
 use interlock_link::SECOND_WRITER_HINT;
-use interlock_writeset::{Claim, Position};
+use interlock_writeset::{Claim, Key, Position};
 use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
 use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::pg_sys::{self, SubTransactionId, TransactionId};
+use rustc_hash::FxBuildHasher;
 
 use super::{Unused, held};
 use crate::capture::transaction::{self, start};
@@ -18,20 +20,26 @@ use crate::pg::backend::Local;
 use crate::pg::error::raise;
 use crate::pg::isolation;
 
-/// Claims that are checked by one question to the member.
-const BATCH_CLAIMS_MAX: usize = 4096;
+/// Claims that wait to be checked. It takes one question to the member for each table and position among them.
+const UNCHECKED_CLAIMS_MAX: usize = 4096;
 
-/// Claims of the running statement on one table, which have yet to be checked.
-struct Batch {
-    table: Rc<Table>,
+/// Claims of the running statement which have yet to be checked.
+#[derive(Default)]
+struct Unchecked {
     subtransaction: SubTransactionId,
-    since: Position,
-    claims: Vec<Claim>,
-    /// One is on a new primary key, which a rival may have removed under a key that it no longer has.
-    is_in_doubt: bool,
+    /// One row may have claims from several positions, and the next may be in another partition.
+    batches: IndexMap<(Key, Position), Batch, FxBuildHasher>,
+    claim_count: usize,
+    /// A table with a new primary key, which a rival may have removed under a key that it no longer has.
+    in_doubt: Option<Rc<Table>>,
 }
 
-static UNCHECKED: Local<Option<Batch>> = Local::new(None);
+struct Batch {
+    table: Rc<Table>,
+    claims: Vec<Claim>,
+}
+
+static UNCHECKED: Local<Option<Unchecked>> = Local::new(None);
 
 /// Raises `40001` if `writer` committed its version of a row after the start.
 pub fn check_writer(table: &Table, writer: TransactionId) {
@@ -56,53 +64,51 @@ pub fn check_granted(table: &Rc<Table>, mut claims: Vec<(Position, Claim)>) {
 }
 
 fn check_later_from(since: Position, table: &Rc<Table>, claims: impl Iterator<Item = Claim>) {
-    // SAFETY: a transaction is running.
-    let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
-    let is_closed = |it: &Batch| {
-        it.table.key != table.key
-            || it.subtransaction != subtransaction
-            || it.since != since
-            || it.claims.len() >= BATCH_CLAIMS_MAX
-    };
-    if UNCHECKED.with(|it| it.as_ref().is_some_and(is_closed)) {
-        check();
-    }
-    let new = || Batch {
-        table: table.clone(),
-        subtransaction,
-        since,
-        claims: Vec::new(),
-        is_in_doubt: false,
-    };
     let claims: Vec<_> = claims.collect();
-    UNCHECKED.with(|it| it.get_or_insert_with(new).claims.extend(claims));
+    add(|it| {
+        it.claim_count += claims.len();
+        let new = || Batch { table: table.clone(), claims: Vec::new() };
+        it.batches.entry((table.key, since)).or_insert_with(new).claims.extend(claims);
+    });
 }
 
 /// Has the statement fail at its next [`check`], since a rival may have removed its new primary key under another key.
 pub fn doubt_new_key(table: &Rc<Table>) {
-    check_later(table, std::iter::empty());
-    UNCHECKED.with(|it| it.iter_mut().for_each(|batch| batch.is_in_doubt = true));
+    add(|it| it.in_doubt = Some(table.clone()));
+}
+
+fn add(change: impl FnOnce(&mut Unchecked)) {
+    // SAFETY: a transaction is running.
+    let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
+    let is_closed = |it: &Unchecked| {
+        it.subtransaction != subtransaction || it.claim_count >= UNCHECKED_CLAIMS_MAX
+    };
+    if UNCHECKED.with(|it| it.as_ref().is_some_and(is_closed)) {
+        check();
+    }
+    let new = || Unchecked { subtransaction, ..Unchecked::default() };
+    UNCHECKED.with(|it| change(it.get_or_insert_with(new)));
 }
 
 /// Raises `40001` if any claim that is still to be checked would lose.
 pub fn check() {
-    let Some(Batch { table, since, claims, is_in_doubt, .. }) = UNCHECKED.with(Option::take) else {
-        return;
-    };
-    if is_in_doubt {
+    let Some(Unchecked { batches, in_doubt, .. }) = UNCHECKED.with(Option::take) else { return };
+    if let Some(table) = in_doubt {
         lose_because(format!(
             "Since this transaction began, rows of table \"{}\" were deleted, and then its name or \
              its primary key was changed.",
             table.name
         ));
     }
-    // Nobody hears of a follower before its verdict.
-    if !claims.is_empty()
-        && !crate::capture::convoy::is_following()
-        && let Some(key) = transaction::known_rival(since, table.key, claims)
-    {
-        super::report_contention(|| key);
-        lose(&table);
+    for ((_, since), Batch { table, claims }) in batches {
+        // Nobody hears of a follower before its verdict.
+        if !claims.is_empty()
+            && !crate::capture::convoy::is_following()
+            && let Some(key) = transaction::known_rival(since, table.key, claims)
+        {
+            super::report_contention(|| key);
+            lose(&table);
+        }
     }
 }
 
