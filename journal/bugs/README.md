@@ -64,7 +64,6 @@ Worst first, as in the README's [known issues](../../README.md#known-issues), wh
 ### Errors that PostgreSQL would not give
 
 - [An upsert gets `23505` while a unique index is built concurrently](upsert-fails-beside-an-index-build.md)
-- [`move-in` stops for good at a `TRUNCATE` during the copy, or at a domain's `NOT VALID` check](move-in-stops-for-good.md)
 - [A migration with one snapshot starves if each try has a new connection](migration-starves-on-new-connections.md)
 - [A function that resets a counter can starve beside a busy table](reset-of-a-counter-starves.md)
 - [An index that cannot take a committed row is set aside, perhaps on some members only](index-is-set-aside.md)

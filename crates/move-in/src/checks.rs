@@ -1,11 +1,14 @@
 //! Constraints that are `NOT VALID` on both sides. Old rows may break them, so the group is without them during the
-//! first copy. Every later change has passed them on the old server.
+//! first copy. Every later change has passed those of tables on the old server. A domain's value is checked only when it is
+//! made, so an old one can stay in an updated row, or be copied to another.
 
 use anyhow::Result;
 use postgres_protocol::escape::escape_literal;
 use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
 
-use crate::destination::{Destination, Statement};
+use crate::connect::Server;
+use crate::destination::{Destination, Stage, Statement, Work};
 
 /// For each, a statement that drops it, and those that make it again. Parents come first, since a child
 /// that has one of its own can lose it only then, and must get it back before. Foreign keys are not checked anyway.
@@ -21,20 +24,43 @@ const NOT_VALID: &str = "
                   SELECT conrelid UNION SELECT inhparent FROM above JOIN pg_inherits ON inhrelid = id)
               SELECT count(*) FROM above)";
 
-/// Statements that drop them, and note in the same commit how to make them again.
-pub async fn set_aside(old: &Client, destination: &mut Destination) -> Result<Vec<Statement>> {
+/// The statements of [`NOT_VALID`] for those that both sides have.
+async fn shared(old: &Client, destination: &mut Destination) -> Result<Vec<(String, String)>> {
     let there = old.query(NOT_VALID, &[]).await?;
     let here = destination.repeatably(async |group| Ok(group.query(NOT_VALID, &[]).await?)).await?;
-    let mut statements = Vec::new();
-    for row in here {
-        let (drop, make): (&str, &str) = (row.get(0), row.get(1));
-        if there.iter().any(|it| it.get::<_, &str>(0) == drop) {
-            let note =
-                format!("INSERT INTO interlock_move.checks VALUES ({})", escape_literal(make));
-            statements.extend([drop.into(), note].map(Statement::new));
-        }
+    let mut checks: Vec<(String, String)> = here.iter().map(|it| (it.get(0), it.get(1))).collect();
+    checks.retain(|(drop, _)| there.iter().any(|it| it.get::<_, &str>(0) == drop));
+    Ok(checks)
+}
+
+/// Statements that drop them, and note in the same commit how to make them again.
+pub async fn set_aside(old: &Client, destination: &mut Destination) -> Result<Vec<Statement>> {
+    let note = |make| format!("INSERT INTO interlock_move.checks VALUES ({make})");
+    let checks = shared(old, destination).await?.into_iter();
+    let sql = checks.flat_map(|(drop, make)| [drop, note(escape_literal(&make))]);
+    Ok(sql.map(Statement::new).collect())
+}
+
+/// Commits the old server's changes. If they break a check, it tries once more without those of domains, which are
+/// back by the same commit.
+pub async fn commit(
+    changes: Vec<Statement>,
+    stage: Stage,
+    old: &Server,
+    destination: &mut Destination,
+) -> Result<()> {
+    let is_violation = |it: &tokio_postgres::Error| it.code() == Some(&SqlState::CHECK_VIOLATION);
+    match destination.commit(Work::Statements(&changes), stage).await {
+        Err(error) if error.downcast_ref().is_some_and(is_violation) => {}
+        done => return done,
     }
-    Ok(statements)
+    let checks = shared(&old.connect().await?, destination).await?.into_iter();
+    let (mut statements, makes): (Vec<_>, Vec<_>) = checks
+        .filter(|(drop, _)| drop.starts_with("ALTER DOMAIN "))
+        .map(|(drop, make)| (Statement::new(drop), Statement::new(make)))
+        .unzip();
+    statements.extend(changes.into_iter().chain(makes));
+    destination.commit(Work::Statements(&statements), stage).await
 }
 
 /// Statements that make again all that this try, or an earlier one, has set aside.

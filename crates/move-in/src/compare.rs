@@ -10,7 +10,7 @@ use crate::copy::Table;
 use crate::destination::{Destination, Statement, Work};
 use crate::follow::{self, Until};
 use crate::replication::begin_at_new_slot;
-use crate::stray_writes;
+use crate::{stray_writes, truncations};
 
 /// How many rows there are, and a sum of their hashes, which does not depend on their order.
 async fn digest(client: &Client, columns: &str, rows: &str) -> Result<[Option<String>; 2]> {
@@ -40,9 +40,18 @@ pub async fn under_load(
     let sources = sources(&reader, tables).await?;
     follow::changes(old, publication, destination, Until::Exactly(lsn)).await?;
     println!("Comparing the rows.");
-    rows(&reader, tables.iter(), destination).await?;
-    let sources = Vec::from_iter(sources.iter().map(|it| escape_literal(it)));
-    note(&format!("ARRAY[{}]", sources.join(", ")), destination).await?;
+    let (mut compared, mut differences) = (Vec::new(), String::new());
+    for (table, source) in tables.iter().zip(sources) {
+        match difference(&reader, table, destination).await? {
+            None => compared.push(escape_literal(&source)),
+            Some(_) if truncations::may_hide_rows(&reader, table).await? => {
+                println!("{} was truncated meanwhile, and is left to --finish.", table.name);
+            }
+            Some(difference) => differences += &difference,
+        }
+    }
+    refuse(&differences)?;
+    note(&format!("ARRAY[{}]::text[]", compared.join(", ")), destination).await?;
     println!(
         "The rows agree, and --finish will compare only the tables that are changed in other ways."
     );
@@ -89,30 +98,42 @@ pub async fn rows(
     destination: &mut Destination,
 ) -> Result<()> {
     let mut differences = String::new();
-    for Table { name, alone, columns, generated, filter } in tables {
-        // The group may have partitioned a table that the old server has not, or lack a generated column.
-        let sql = "SELECT CASE relkind WHEN 'p' THEN '' ELSE 'ONLY' END,
-                       (SELECT coalesce(string_agg(', ' || quote_ident(attname), '' ORDER BY attnum), '')
-                        FROM pg_attribute WHERE attrelid = oid AND attname::text = ANY ($2))
-                   FROM pg_class WHERE oid = $1::text::regclass";
-        let layout = destination
-            .repeatably(async |group| Ok(group.query_one(sql, &[name, generated]).await?));
-        let layout = layout.await.with_context(|| format!("could not compare {name}"))?;
-        let (only, generated): (&str, &str) = (layout.get(0), layout.get(1));
-        let (columns, published) =
-            (&format!("{columns}{generated}"), format!("{alone} WHERE {filter}"));
-        let moved = destination
-            .at_length(async |group| digest(group, columns, &format!("{only} {name}")).await);
-        let both = try_join(digest(old, columns, &published), moved).await;
-        let (there, here) = both.with_context(|| format!("could not compare {name}"))?;
-        if let ([Some(there), _], [Some(here), _]) = (&there, &here)
-            && there != here
-        {
-            differences += &format!("\n  {name} has {there} rows there, and {here} in the group");
-        } else if there != here {
-            differences += &format!("\n  {name} has other values in the group");
-        }
+    for table in tables {
+        differences.extend(difference(old, table, destination).await?);
     }
+    refuse(&differences)
+}
+
+/// A line that says how a table differs, if it does.
+async fn difference(
+    old: &Client,
+    Table { name, alone, columns, generated, filter }: &Table,
+    destination: &mut Destination,
+) -> Result<Option<String>> {
+    // The group may have partitioned a table that the old server has not, or lack a generated column.
+    let sql = "SELECT CASE relkind WHEN 'p' THEN '' ELSE 'ONLY' END,
+                   (SELECT coalesce(string_agg(', ' || quote_ident(attname), '' ORDER BY attnum), '')
+                    FROM pg_attribute WHERE attrelid = oid AND attname::text = ANY ($2))
+               FROM pg_class WHERE oid = $1::text::regclass";
+    let layout =
+        destination.repeatably(async |group| Ok(group.query_one(sql, &[name, generated]).await?));
+    let layout = layout.await.with_context(|| format!("could not compare {name}"))?;
+    let (only, generated): (&str, &str) = (layout.get(0), layout.get(1));
+    let (columns, published) =
+        (&format!("{columns}{generated}"), format!("{alone} WHERE {filter}"));
+    let moved = destination
+        .at_length(async |group| digest(group, columns, &format!("{only} {name}")).await);
+    let both = try_join(digest(old, columns, &published), moved).await;
+    let (there, here) = both.with_context(|| format!("could not compare {name}"))?;
+    Ok((there != here).then(|| match (there, here) {
+        ([Some(there), _], [Some(here), _]) if there != here => {
+            format!("\n  {name} has {there} rows there, and {here} in the group")
+        }
+        _ => format!("\n  {name} has other values in the group"),
+    }))
+}
+
+fn refuse(differences: &str) -> Result<()> {
     ensure!(
         differences.is_empty(),
         "the group does not have what the old server has:{differences}\n\

@@ -6,10 +6,10 @@ use anyhow::{Context, Result, ensure};
 use futures_util::TryStreamExt;
 use tokio_postgres::Client;
 
-use crate::checks;
 use crate::connect::Server;
 use crate::destination::{Destination, Stage, Statement, Work, check_inert, truncation};
 use crate::replication::{begin_at_new_slot, drop_slot};
+use crate::{checks, truncations};
 
 /// Rows are committed in chunks of about this size. One is kept in memory until it has committed.
 const CHUNK_BYTES: usize = 8 << 20;
@@ -106,6 +106,10 @@ pub async fn all(old: &Server, tables: &[Table], destination: &mut Destination) 
     let lsn = begin_at_new_slot(old, &destination.slot, &reader).await?;
     for table in tables {
         let rows = copy(&reader, table, destination).await.with_context(|| table.name.clone())?;
+        if truncations::may_hide_rows(&reader, table).await? {
+            let note = truncations::note(old, table).await?;
+            destination.commit(Work::Statements(&note), Stage::Copying).await?;
+        }
         println!("Copied {rows} rows of {}.", table.name);
     }
     let checks = checks::put_back(destination).await?;

@@ -63,16 +63,19 @@ pub struct Statement {
     pub sql: String,
     /// The table in which it must find exactly one row, if it must.
     pub finds_in: Option<String>,
+    /// It may also find none, because of a [truncation](crate::truncations).
+    pub may_miss: bool,
 }
 
 impl Statement {
     pub fn new(sql: String) -> Self {
-        Self { sql, finds_in: None }
+        Self { sql, finds_in: None, may_miss: false }
     }
 
     fn check(&self, rows: u64) -> Result<()> {
         match (&self.finds_in, rows) {
             (None, _) | (_, 1) => Ok(()),
+            (_, 0) if self.may_miss => Ok(()),
             (Some(table), 0) => {
                 bail!("the old server has changed a row of {table} that the group lacks")
             }

@@ -1,5 +1,6 @@
 //! Reads the old server's changes, and commits them in the group, many at a time.
 
+use std::mem::take;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -11,8 +12,9 @@ use tokio::time::{Instant, timeout_at};
 use tokio_postgres::Client;
 use tokio_postgres::types::PgLsn;
 
+use crate::checks;
 use crate::connect::Server;
-use crate::destination::{Destination, Stage, Statement, Work};
+use crate::destination::{Destination, Stage, Statement};
 use crate::replication::{Replication, free_slot};
 use crate::statements::Tables;
 
@@ -79,8 +81,8 @@ pub async fn changes(
         {
             let changes = stream.changes.max(stream.skipped);
             let stage = Stage::Following { lsn: stream.lsn, changes };
-            destination.commit(Work::Statements(&stream.statements), stage).await?;
-            (stream.statements, stream.bytes) = Default::default();
+            checks::commit(take(&mut stream.statements), stage, old, destination).await?;
+            stream.bytes = 0;
             (stored, stored_at) = (stream.lsn, Instant::now());
         }
         // The next run starts at the later of the two, and counts the changes to skip from there.
@@ -108,7 +110,7 @@ async fn check_slot(old: &Client, slot: &str, lsn: u64) -> Result<()> {
 }
 
 /// Returns an address after all the old server's commits so far, up to which it will send.
-async fn end_of_commits(old: &Server) -> Result<u64> {
+pub async fn end_of_commits(old: &Server) -> Result<u64> {
     let (setting, sql) = match old.is_group().await? {
         true => ("SET interlock.consistency = synchronized", "SELECT pg_current_wal_lsn()"),
         // This has it flush its WAL.
@@ -129,6 +131,8 @@ struct Stream {
     lsn: u64,
     changes: u64,
     is_in_commit: bool,
+    /// The address of the last commit that has begun.
+    commit: u64,
     /// An earlier run has applied so many changes of the first commit.
     skipped: u64,
     /// No commit is taken from this address on, and whether one has come.
@@ -157,7 +161,8 @@ impl Stream {
         fields.take(24)?;
         match fields.byte()? {
             b'B' => {
-                self.is_at_limit = fields.u64()? >= self.limit;
+                self.commit = fields.u64()?;
+                self.is_at_limit = self.commit >= self.limit;
                 self.is_in_commit = !self.is_at_limit;
             }
             b'C' => {
@@ -171,7 +176,7 @@ impl Stream {
                 self.changes += 1;
                 if self.changes > self.skipped
                     && let Some(statement) =
-                        self.tables.statement(kind, fields, destination).await?
+                        self.tables.statement(kind, self.commit, fields, destination).await?
                 {
                     self.bytes += statement.sql.len();
                     self.statements.push(statement);

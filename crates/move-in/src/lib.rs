@@ -15,6 +15,7 @@ mod left_behind;
 mod replication;
 mod statements;
 mod stray_writes;
+mod truncations;
 
 use std::path::PathBuf;
 

@@ -9,6 +9,7 @@ use tokio_postgres::Client;
 
 use crate::copy::is_of_scheduler;
 use crate::destination::{Destination, Statement, check_inert, truncation};
+use crate::truncations;
 
 /// Whether the group's table is partitioned, its primary key, the columns that no update may set, and those
 /// that it computes. Then each column of a unique index, and the schema of its equality. Then all columns,
@@ -45,6 +46,8 @@ struct Table {
     columns: Vec<Column>,
     /// It has no key that is wholly sent, so a row is found by all its values, and may have twins.
     is_keyless: bool,
+    /// See [`truncations::lacks_rows_until`].
+    lacks_rows_until: Option<u64>,
 }
 
 struct Column {
@@ -140,7 +143,8 @@ impl Tables {
         };
         let columns = sent.iter().map(column).collect::<Result<_>>()?;
         let alone = if layout.get(0) { name.clone() } else { format!("ONLY {name}") };
-        self.0.insert(oid, Some(Table { name, alone, columns, is_keyless }));
+        let lacks_rows_until = truncations::lacks_rows_until(&name, destination).await?;
+        self.0.insert(oid, Some(Table { name, alone, columns, is_keyless, lacks_rows_until }));
         Ok(())
     }
 
@@ -149,10 +153,11 @@ impl Tables {
         Ok(table?.as_ref())
     }
 
-    /// The statement for a message of this kind, unless its table is not moved.
+    /// The statement for a message of this kind in the commit at this address, unless its table is not moved.
     pub async fn statement(
         &self,
         kind: u8,
+        commit: u64,
         mut fields: Fields<'_>,
         destination: &mut Destination,
     ) -> Result<Option<Statement>> {
@@ -177,7 +182,8 @@ impl Tables {
             b'D' => format!("DELETE FROM {} WHERE {}", table.alone, table.condition(&first)),
             _ => bail!("the old server has sent a message of the unknown kind {kind}"),
         };
-        Ok(Some(Statement { sql, finds_in: Some(table.name.clone()) }))
+        let may_miss = table.lacks_rows_until.is_some_and(|it| commit <= it);
+        Ok(Some(Statement { sql, finds_in: Some(table.name.clone()), may_miss }))
     }
 }
 

@@ -8,6 +8,7 @@ mod manual;
 mod messages;
 mod money;
 pub mod moving_in;
+mod moving_old_rows;
 mod polling;
 mod protocol;
 mod publications;

@@ -47,6 +47,10 @@ impl Move {
         shell
     }
 
+    pub fn old_url(&self) -> &str {
+        &self.server.url
+    }
+
     pub fn prepare(&self) {
         run(&mut self.step(1)).succeeds();
     }

@@ -16,7 +16,6 @@ mod row_waits;
 mod rows;
 mod schema;
 mod small_disks;
-mod tools;
 mod unnoticed;
 
 use std::collections::BTreeSet;
