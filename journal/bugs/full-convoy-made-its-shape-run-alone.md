@@ -18,3 +18,6 @@ and its shape is barred only if followers do not make up for that.
 **Test.** `transactions::full_convoys` has large tickets, many rows, long replies, and a seat map beside a slot. In each, 60 sales in a row must ride. None of the four got that far in two minutes without the fix.
 
 **Cost.** One byte in each answer of `interlock.board`. Convoys that came within a quarter of the limit are now a little smaller. A shape whose every sale is a job wastes two runs a second, and not one.
+
+**The scripts** have so far run only on a debug build, on four cores of a busy machine. With a slot the seat map sold 278 a second against 638 without, and in a second run 778 against 1,219.
+All of those rode in convoys, but the first run fails the script's test. The other script ran only at 450 sales a second, which also passes without the fix.
