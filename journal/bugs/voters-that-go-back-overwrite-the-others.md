@@ -23,4 +23,4 @@
 
 - `rolled-back-old-site-of-five-still-overwrites-the-voters.py`: five voters that were put back without a reboot left a gap with no order. Voters that are all incomplete now wait for `vouch` at every size, if there is a replica.
 - `waiting-voters-resume-and-wipe-the-replica-when-it-restarts.py`: the voters forgot a replica's commit after 5 s. They now keep it for as long as they run.
-- `warning-replica-wipes-itself-when-the-lead-moves.py`: a replica remembers only one leader of the false history, and only in memory. Once that history's log is trimmed past its own, it copies from the next. **This is not mended.** It needs a mark on the replica's disk, which only an order's gap or a wipe removes.
+- `warning-replica-wipes-itself-when-the-lead-moves.py`: a replica remembered only one leader of the false history, and only in memory. Once that history's log was trimmed past its own, it copied from the next. [That is mended too](warning-replica-copies-the-false-history.md).

@@ -10,7 +10,8 @@ use std::time::Duration;
 use interlock_writeset::MemberId;
 use serde::{Deserialize, Serialize};
 
-use crate::Index;
+use crate::node::is_gap;
+use crate::{Index, Term};
 
 /// Between a member's answer and the next question to it.
 pub const ASK_AGAIN: Duration = Duration::from_millis(200);
@@ -139,6 +140,8 @@ pub struct View {
     pub readable: Index,
     /// The highest index that it knows to be committed.
     pub commit: Index,
+    /// The term of its last commit, if it has met a history that lacks it.
+    pub disputed_term: Option<Term>,
 }
 
 impl View {
@@ -411,11 +414,13 @@ impl Recipient {
         replied.map(|(&member, candidate)| (member, candidate.answer))
     }
 
-    /// Whether to give up the database here for one that needs the log after `index`. If so, this
-    /// member has none from now on.
-    pub fn accept_offer(&mut self, index: Index, view: &View) -> bool {
+    /// Whether to give up the database here for one that needs the log after the entry `index` of `term`.
+    /// If so, this member has none from now on.
+    pub fn accept_offer(&mut self, (index, term): (Index, Term), view: &View) -> bool {
         let helps = index >= view.base && (!view.needs_state || index > view.readable);
-        let accepts = helps && self.need(view.needs_state).is_some();
+        // A term has one leader, so an entry of the same is of this member's history.
+        let may_lose_commits = view.disputed_term.is_some_and(|it| it != term && !is_gap(it, term));
+        let accepts = helps && !may_lose_commits && self.need(view.needs_state).is_some();
         if accepts {
             (self.files, self.has_retried, self.has_forked) = Default::default();
             (self.has_failed, self.is_outrun) = (false, false);
@@ -534,6 +539,7 @@ mod tests {
             base: 0,
             readable: 0,
             commit: 0,
+            disputed_term: None,
         };
         let mut now = Duration::ZERO;
         loop {
@@ -580,6 +586,7 @@ mod tests {
             base: 0,
             readable: 0,
             commit: 0,
+            disputed_term: None,
         };
         let mut recipient = Recipient::new(0);
         recipient.examine(Files { has_database: true, checkpoint: Some(0), ..Files::default() }, 0);
@@ -613,6 +620,7 @@ mod tests {
             base: 0,
             readable: 0,
             commit: 0,
+            disputed_term: None,
         };
         let answer =
             |id, is_giving| Willingness::towards(voter, Activity::Online, is_giving, &view(id));

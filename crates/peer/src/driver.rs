@@ -137,7 +137,14 @@ impl Driver {
     }
 
     fn carry_out(&mut self, output: Output) {
-        let Output { messages, writes, fetch, committed, read } = output;
+        let Output { messages, writes, fetch, committed, read, disputed } = output;
+        if let Some(commit) = disputed {
+            let directory = self.shared.storage.directory.clone();
+            tokio::task::spawn_blocking(move || {
+                let warn = |error| tracing::warn!("could not record the other history: {error}");
+                offline::note_dispute(&*directory, commit).unwrap_or_else(warn);
+            });
+        }
         if !writes.is_empty() {
             self.shared.storage.write(writes);
         }

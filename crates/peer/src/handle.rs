@@ -92,6 +92,9 @@ impl Peer {
         {
             node.hear_of_expulsion(recoveries);
         }
+        if let Some(commit) = offline::read_dispute(&*storage.directory).map_err(LogError::Io)? {
+            node.recall_dispute(commit);
+        }
         let age = offline::age_of_order(&config.log_dir);
         let order = order.map(|(order, skipped_values)| {
             node.set_skipped_values(skipped_values);

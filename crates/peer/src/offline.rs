@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 use interlock_consensus::{
-    Change, Committed, MEMBERS_MAX, Membership, RecoveryOrder, SKIPPED_VALUES_DEFAULT,
+    Change, Committed, MEMBERS_MAX, Membership, RecoveryOrder, SKIPPED_VALUES_DEFAULT, Term,
 };
 use interlock_logstore::{Directory, Disk, Limits, Log, LogError};
 use interlock_writeset::{MemberId, codec};
@@ -26,6 +26,9 @@ const ORDER_AGE_MAX: Duration = Duration::from_secs(3600);
 
 /// Holds the number of forced recoveries that a member had been through which turned this one away.
 const EXPELLED: &str = "expelled";
+
+/// Holds the index and the term of a commit of this log's that another history lacks.
+const DISPUTED: &str = "disputed";
 
 /// Names the token of a group that was founded short of its size, until its first start.
 const FOUNDED: &str = "founded";
@@ -220,6 +223,15 @@ pub(crate) fn note_expulsion(disk: &dyn Disk, recoveries: u64) -> io::Result<()>
 pub(crate) fn read_expulsion(disk: &dyn Disk) -> io::Result<Option<u64>> {
     let decode = |bytes: Vec<u8>| codec::decode(&bytes).map_err(io::Error::other);
     read_file(disk, EXPELLED)?.map(decode).transpose()
+}
+
+pub(crate) fn note_dispute(disk: &dyn Disk, commit: (Index, Term)) -> io::Result<()> {
+    write_file(disk, DISPUTED, &codec::encode(&commit))
+}
+
+pub(crate) fn read_dispute(disk: &dyn Disk) -> io::Result<Option<(Index, Term)>> {
+    let decode = |bytes: Vec<u8>| codec::decode(&bytes).map_err(io::Error::other);
+    read_file(disk, DISPUTED)?.map(decode).transpose()
 }
 
 /// The stamp may stay, since it fits no other file.

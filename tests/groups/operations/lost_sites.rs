@@ -233,3 +233,43 @@ fn voters_that_have_gone_back_leave_the_replicas_bookings_alone() {
     wait_until("it has taken over", || take_over(&group, replica, "4").code == Some(0));
     assert_eq!(group.session(replica).run("TABLE booking ORDER BY id"), ["1", "2"]);
 }
+
+#[test]
+fn a_replica_that_has_warned_keeps_its_bookings_once_the_voters_log_has_passed_it() {
+    let group = Group::start_with(3, &["replication.log_retention=1MB"]);
+    group.run(TABLES);
+    let replica = group.add_replica();
+    let book = |seat: u32| {
+        let sql = format!("INSERT INTO booking VALUES ({seat}) ON CONFLICT DO NOTHING");
+        eventually(|| group.try_session(1)?.try_run(&sql));
+    };
+    let disks = [1, 2, 3].map(|id| group.leave_disk_behind(id));
+    [1, 2, 3].into_iter().for_each(|id| group.restart(id));
+    group.wait_online(&group.members());
+    book(2);
+    assert_eq!(group.session(replica).run("TABLE booking ORDER BY id"), ["1", "2"]);
+    group.stop(replica);
+    disks.iter().for_each(|disk| group.go_back_to(disk));
+    [1, 2, 3].into_iter().for_each(|id| group.restart(id));
+    group.wait_online(&[1, 2, 3]);
+    book(3);
+
+    let start_and_await_warning = || {
+        group.restart(replica);
+        wait_until("the replica warns", || {
+            let status = group.status(replica);
+            assert_ne!(status.state, State::Transferring);
+            status.warning.is_some_and(|it| it.contains("gone back"))
+        });
+    };
+    start_and_await_warning();
+    let end = group.status(replica).log.last;
+    group.stop(replica);
+    while [1, 2, 3].iter().any(|&id| group.status(id).log.base <= end) {
+        outrun_the_log(&group, &[1, 2, 3]);
+    }
+    start_and_await_warning();
+    [1, 2, 3].into_iter().for_each(|id| group.kill(id));
+    wait_until("it has taken over", || take_over(&group, replica, "4").code == Some(0));
+    assert_eq!(group.session(replica).run("TABLE booking ORDER BY id"), ["1", "2"]);
+}

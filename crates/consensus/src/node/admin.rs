@@ -159,6 +159,7 @@ impl Node {
             base: self.base(),
             readable: self.readable(),
             commit: self.commit_index(),
+            disputed_term: self.disputed_term(),
         }
     }
 

@@ -69,14 +69,19 @@ impl Node {
         }
     }
 
+    /// Whether a log that begins after `base` cannot bring this one up to date.
+    pub(super) fn is_stranded_by(&self, (base, term): (Index, Term)) -> bool {
+        self.commit() < base && self.outline().term(base) != Some(term)
+    }
+
     fn answer_heartbeat(&mut self, leader: MemberId, heartbeat: Heartbeat) {
-        let Heartbeat { term, base: (base, base_term), read_seq, working, .. } = heartbeat;
+        let Heartbeat { term, base, read_seq, working, .. } = heartbeat;
         (self.progress.leader_last, self.progress.echoed) = (heartbeat.last, heartbeat.awaited);
         if working {
             self.working_at = Some(self.now);
             self.slowness.leader_works(self.now);
         }
-        let stranded = self.commit() < base && self.outline().term(base) != Some(base_term);
+        let stranded = self.is_stranded_by(base);
         let since = self.following.stranded_since.unwrap_or(self.now);
         self.following.stranded_since = stranded.then_some(since);
         let needs_state = stranded || self.trust() == Trust::Blank || self.is_full();

@@ -146,6 +146,13 @@ impl Node {
                 }
                 self.contradicted_in == *term
             }
+            Body::Heartbeat(beat)
+                if beat.term >= self.term() && self.may_lack_disputed_commit(beat) =>
+            {
+                self.raft.become_follower(beat.term, raft::INVALID_ID);
+                self.refuse_leader(from);
+                true
+            }
             // Such a leader's last commit is of its own term.
             Body::Heartbeat(beat) if beat.working && beat.term >= self.term() => {
                 let differs = self.contradicted_in == beat.term

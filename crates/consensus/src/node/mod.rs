@@ -34,6 +34,7 @@ use interlock_logstore::{Continuity, Entry, LogMetadata, Write};
 use interlock_writeset::MemberId;
 use raft::{Raft, StateRole, eraftpb};
 pub use recovery::SKIPPED_VALUES_DEFAULT;
+pub(crate) use rollbacks::is_gap;
 pub use room::Room;
 pub use status::{Status, Waiting};
 
@@ -63,6 +64,8 @@ pub struct Output {
     pub committed: Vec<Entry>,
     /// Every read with a ticket up to the first may go ahead once it has applied the second.
     pub read: Option<(u64, Index)>,
+    /// Store this commit, which another history lacks, and pass it to [`Node::recall_dispute`] at each start.
+    pub disputed: Option<(Index, Term)>,
 }
 
 /// The last that was heard from another member.
@@ -425,6 +428,7 @@ impl Node {
             self.note_role();
         }
         self.proposer.committed(self.commit());
+        self.end_dispute_if_passed();
         self.write(entries);
         for message in mem::take(&mut self.raft.msgs) {
             self.dispatch(message);

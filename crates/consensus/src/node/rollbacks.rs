@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use interlock_writeset::MemberId;
 
 use super::{Node, TERMS_SKIPPED_AFTER_LOSS};
-use crate::{Body, Index, Term, Trust};
+use crate::{Body, Heartbeat, Index, Term, Trust};
 
 #[derive(Default)]
 pub struct Rollbacks {
@@ -14,13 +14,15 @@ pub struct Rollbacks {
     shown_commits: BTreeMap<MemberId, (Index, Term)>,
     /// The incarnations that have led another history than this member's.
     rivals: BTreeMap<MemberId, u64>,
+    /// This member's last commit, if it has met another history since. It may be alone to hold it.
+    disputed: Option<(Index, Term)>,
     /// This member has voted in a group that no trusted majority led on. So its own history may be the false one.
     has_resumed_among_suspects: bool,
 }
 
 /// Whether a history that has got to the `later` term has given up commits on purpose since the `earlier`. Half the gap
 /// will do, since the other may have gone through many elections after they parted.
-fn is_gap(earlier: Term, later: Term) -> bool {
+pub(crate) fn is_gap(earlier: Term, later: Term) -> bool {
     later >= earlier + TERMS_SKIPPED_AFTER_LOSS / 2
 }
 
@@ -70,6 +72,36 @@ impl Node {
         self.following.leader_commit = (self.term(), 0);
         (self.following.stranded_since, self.working_at) = (None, None);
         self.stand_down();
+        let commit = Some(self.last_commit());
+        if std::mem::replace(&mut self.rollbacks.disputed, commit) != commit {
+            self.output.disputed = commit;
+        }
+    }
+
+    /// Takes the last [`super::Output::disputed`] of an earlier life. It counts only while it is this log's last commit.
+    pub fn recall_dispute(&mut self, (index, term): (Index, Term)) {
+        if self.commit() <= index && self.outline().term(index) == Some(term) {
+            self.rollbacks.disputed = Some((index, term));
+            self.raft.raft_log.commit_to(index);
+            self.settle();
+        }
+    }
+
+    /// A further commit shows that a group carries this history on.
+    pub(super) fn end_dispute_if_passed(&mut self) {
+        let commit = self.commit();
+        self.disk.commit_matters |= self.rollbacks.disputed.take_if(|it| it.0 < commit).is_some();
+    }
+
+    pub(super) fn disputed_term(&self) -> Option<Term> {
+        self.rollbacks.disputed.map(|it| it.1)
+    }
+
+    /// Whether this leader's log begins too late to show that it has the disputed commit.
+    pub(super) fn may_lack_disputed_commit(&self, beat: &Heartbeat) -> bool {
+        self.rollbacks.disputed.is_some()
+            && self.is_stranded_by(beat.base)
+            && !self.is_overruled_in(beat.term)
     }
 
     /// Whether to pass over what `member` says as a leader of `term`.

@@ -266,7 +266,7 @@ async fn fetch(
         )));
     }
     let (index, view) = (offer.base.index, view(peer).await?);
-    if !member.recipient.lock().accept_offer(index, &view) {
+    if !member.recipient.lock().accept_offer((index, offer.base.term), &view) {
         member.recipient.lock().donor_failed(donor);
         if peer.status().borrow().has_overflowed {
             let advice = "an open job fills the log; if the group cannot end it, make room here";

@@ -112,7 +112,8 @@ impl World {
         action(process);
         let counts_copy = self.bug == Some(Bug::CopyCounts) && machine.database == Database::Torn;
         process.node.set_holds_state(process.recipient.holds_state() || counts_copy);
-        let Output { messages, writes, fetch, committed, read } = process.node.poll();
+        let Output { messages, writes, fetch, committed, read, disputed } = process.node.poll();
+        machine.disputed = disputed.or(machine.disputed);
         process.writes.extend(writes);
         let status = process.node.status();
         machine.forgetful &= status.suspect || !process.recipient.holds_state();

@@ -63,7 +63,8 @@ impl World {
         if is_fooled || self.bug == Some(Bug::NoSuspects) && outline.last() > 0 {
             continuity = Continuity::Current;
         }
-        let node = Node::new(MemberId(id), incarnation, outline, continuity, Timing::default());
+        let mut node = Node::new(MemberId(id), incarnation, outline, continuity, Timing::default());
+        machine.disputed.into_iter().for_each(|commit| node.recall_dispute(commit));
         let mut ledger = machine.checkpoint.clone();
         if self.bug == Some(Bug::HistoryNotSaved) {
             ledger.forget_history();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use faults::Backup;
-use interlock_consensus::{Change, Index, Membership, Node, Stamper, Status};
+use interlock_consensus::{Change, Index, Membership, Node, Stamper, Status, Term};
 use interlock_locks::EntryId;
 use interlock_logstore::{Log, TermAndVote};
 use interlock_writeset::MemberId;
@@ -30,6 +30,8 @@ struct Machine {
     disk: MemoryDisk,
     checkpoint: Ledger,
     database: Database,
+    /// What the node has last asked to store of a dispute.
+    disputed: Option<(Index, Term)>,
     /// Lost in a power cut, like `last_life`, but not when the disk is swapped.
     memory: Memory,
     last_life: Option<LastLife>,

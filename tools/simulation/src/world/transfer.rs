@@ -218,7 +218,7 @@ impl World {
         let view = self.view(id);
         let machine = self.machines.entry(id).or_default();
         let Some(process) = &mut machine.process else { return };
-        if !process.recipient.accept_offer(offer.base.index, &view) {
+        if !process.recipient.accept_offer((offer.base.index, offer.base.term), &view) {
             return self.later(ASK_AGAIN, id, Progress::Failed(offer.donor));
         }
         (machine.database, machine.checkpoint) = (Database::Missing, offer.ledger.clone());

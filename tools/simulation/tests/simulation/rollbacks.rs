@@ -1,12 +1,12 @@
 //! All the voters of some membership go back in time, and other members remember what they have lost.
 
 use interlock_consensus::{Change, Waiting};
-use interlock_simulation::{Backup, World};
+use interlock_simulation::{Backup, Weather, World};
 use interlock_writeset::MemberId;
 
 use crate::replicas::{REPLICAS, with_replicas};
 use crate::standby::{order_take_over, switch};
-use crate::{SECOND, TELLINGS, commit, group};
+use crate::{SECOND, TELLINGS, commit, group, settle};
 
 fn back_up(world: &mut World, members: &[u64]) -> Vec<(u64, Backup)> {
     world.run_for(SECOND);
@@ -133,5 +133,50 @@ fn five_voters_that_are_all_put_back_give_up_no_commit_unasked_if_there_is_a_rep
         assert_eq!(world.status(voters[0]).waiting, Some(Waiting::Alone));
         world.vouch(&voters);
         commit(&mut world, &voters);
+    }
+}
+
+#[test]
+fn a_replica_that_has_met_another_history_never_copies_it_without_an_order() {
+    const REPLICA: u64 = 9;
+    for seed in 0..TELLINGS {
+        let mut weather = Weather::calm();
+        weather.limits.retention_bytes = 32 << 10;
+        let (mut world, voters) = (World::new(seed, 3, weather, None), [1, 2, 3]);
+        settle(&mut world, &voters);
+        commit(&mut world, &voters);
+        world.start(REPLICA);
+        world.order(voters[0], |node| {
+            node.change(Change::AddReplica(MemberId(REPLICA), String::new()))
+        });
+        let all = [&voters[..], &[REPLICA]].concat();
+        commit(&mut world, &all);
+        let backups = back_up(&mut world, &voters);
+        commit(&mut world, &all);
+        world.partition(&voters, &[REPLICA]);
+        world.run_for(SECOND);
+        let kept = world.applied(REPLICA);
+        go_back_and_commit(&mut world, &backups);
+        world.heal();
+        assert!(world.run_until(20 * SECOND, |it| !it.status(REPLICA).rivals.is_empty()));
+
+        while voters.iter().any(|&it| world.node(it).base() <= world.node(REPLICA).last_index()) {
+            assert!(world.now() < 600 * SECOND, "no log is trimmed:{}", world.describe());
+            world.write(voters[0], 4096);
+            commit(&mut world, &voters);
+            world.run_for(SECOND / 10);
+        }
+        let leader = world.leader().unwrap();
+        for member in [leader, REPLICA] {
+            world.kill(member);
+            world.start(member);
+            world.run_for(10 * SECOND);
+            let status = world.status(REPLICA);
+            assert!(!status.rivals.is_empty() && !status.has_quorum, "{}", world.describe());
+            assert!(world.has_database(REPLICA) && world.applied(REPLICA) <= kept);
+        }
+        world.fail_database(REPLICA);
+        world.run_for(10 * SECOND);
+        assert!(world.node(REPLICA).readable() == kept, "{}", world.describe());
     }
 }
