@@ -10,7 +10,7 @@
 
 **Cause.** Stanzas were ranked and joined by position, and positions repeat once commits have been given up.
 
-**Fix.** A stanza's newest backup has an annotation with its member's timeline and term. A restore and `archive commits` follow the timeline with the highest term. They refuse if a stanza that they would pass over has a commit that is over a second later, which also covers the stanzas of 0.2.0, and an old site that has run on. A target that only an older timeline reaches takes `--stanza`, since it may lie after the histories parted. So do two timelines whose terms are closer than one skip.
+**Fix.** A stanza's newest backup has an annotation with its member's timeline and term. A restore and `archive commits` follow the timeline with the highest term. They refuse if a stanza that they would pass over has a commit that is over a second later, which also covers the stanzas of 0.2.0, and an old site that has run on. A target that only an older timeline reaches takes `--stanza`, since it may lie after the histories parted. So do two timelines of which neither has gone on from the other.
 
 **Test.** `operations::archive_ends`: `after_a_vouch_the_abandoned_history_is_not_restored` and `after_a_recovery_an_expelled_members_history_is_not_restored`. `a_restore_does_not_guess_between_two_members_that_were_each_recovered`. The unit tests of `archive/histories.rs`.
 
@@ -18,6 +18,6 @@
 
 **An independent attack** broke the first version twice. It fell back to an older timeline for a position before the newest stanza's first backup (`restore-to-a-position-takes-the-abandoned-history.py`). And it took a member that was recovered to save its last commits for newer than the site that had taken over, in half of the runs (`rescue-of-the-old-site-makes-restores-take-its-history.py`).
 
-**Limit.** Such a member passes for the newest if it has skipped terms twice, and has also archived later than the new site. The manual has it run without `[archive]`.
+Such a member [still passed for the newest if it had skipped terms twice](twice-recovered-member-passes-for-the-newest.md).
 
 **Rejected.** A new stanza for each timeline, which leaves a site that has just taken over without an archive until a full backup ends. And comparing the stanzas' commits, which shows nothing if they do not overlap, and cannot tell a heartbeat of another history from a wrong clock.

@@ -243,6 +243,11 @@ impl Replicator {
         *self.shared.timeline.lock()
     }
 
+    /// The timelines that this member has seen lead to the present one, since its start.
+    pub fn former_timelines(&self) -> Vec<interlock_writeset::Timeline> {
+        self.shared.former_timelines.lock().clone()
+    }
+
     /// The format that the group uses, as far as this member has read the log.
     pub fn format(&self) -> u32 {
         self.shared.format.load(Relaxed)

@@ -88,6 +88,8 @@ pub struct Shared {
     pub voiding: Voiding,
     /// The timeline of the last entry that was read.
     pub timeline: Mutex<Timeline>,
+    /// Those that it has read on from since its start, the oldest first.
+    pub former_timelines: Mutex<Vec<Timeline>>,
     /// This member's registration, and the last commit before that. No snapshot has the registration's own position.
     pub registered: Mutex<(Option<Registration>, Position)>,
     /// The one that the replicator's thread keeps.
@@ -159,6 +161,7 @@ impl Shared {
             voiding: Voiding::default(),
             registered: Mutex::default(),
             timeline: Mutex::default(),
+            former_timelines: Mutex::default(),
             busy_poll: BusyPoll::default(),
             is_log_quiet: AtomicBool::new(false),
             standings: watch::Sender::new(Standing::Recovering),

@@ -68,7 +68,7 @@ impl fmt::Display for JobId {
 
 /// Names one unbroken history of the log, as a timeline does in PostgreSQL. Positions can be
 /// compared only within it. Founding a group starts one, and so does a forced recovery.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Timeline(u64);
 
 impl Timeline {

@@ -314,3 +314,28 @@ fn a_restore_does_not_guess_between_two_members_that_were_each_recovered() {
     let named = repository.restore(&group, &["--before-time", &times[0], "--stanza", &stanzas[0]]);
     assert_eq!(named.bookings(), BTreeSet::from([1]));
 }
+
+#[test]
+fn a_member_that_was_recovered_twice_passes_for_the_newest_only_among_its_own_ancestors() {
+    let (repository, group) = (Repository::new(), Group::start(3));
+    group.run(SCHEMA);
+    let [site, ..] = [1, 2, 3].map(|id| repository.archive(&group, id, |_| {}));
+    group.members().into_iter().for_each(|id| group.kill(id));
+    for (ids, survivors, seat) in [(&[1][..], "1", 1), (&[2, 3], "2,3", 2), (&[2], "2", 3)] {
+        group.operate(ids[0], &["recover", "--survivors", survivors, "--accept-loss"]).succeeds();
+        ids.iter().for_each(|&id| group.restart(id));
+        group.wait_online(ids);
+        group.session(ids[0]).run(&format!("INSERT INTO booking VALUES ({seat})"));
+        for &id in ids {
+            backed_up(&group, id);
+            archived(&group, id);
+        }
+        ids.iter().for_each(|&id| group.kill(id));
+    }
+    repository.init(&Machine::bare(), &[]).fails_with("cannot tell which stanza");
+
+    for part in ["archive", "backup"] {
+        fs::remove_dir_all(repository.path().join(part).join(&site)).unwrap();
+    }
+    assert_eq!(repository.restore(&group, &[]).bookings(), BTreeSet::from([2, 3]));
+}

@@ -358,7 +358,7 @@ impl<'a> Archiver<'a> {
             // A backup that is under way would name the old one, and holds a lock that `annotate` needs.
             tokio::select! {
                 () = change => {}
-                never = self.keep_backing_up(stanza, history) => match never {},
+                never = self.keep_backing_up(stanza, &history) => match never {},
             }
         }
     }
@@ -367,11 +367,12 @@ impl<'a> Archiver<'a> {
     async fn confirm_history(&self) -> Option<History> {
         let replicator = self.member.replicator().ok()?;
         replicator.heartbeat().await.ok()?;
+        let ancestors = replicator.former_timelines().into_iter().collect();
         let timeline = replicator.timeline();
-        Some(History { timeline, term: self.member.peer().ok()?.status().borrow().term })
+        Some(History { timeline, term: self.member.peer().ok()?.status().borrow().term, ancestors })
     }
 
-    async fn keep_backing_up(&self, stanza: &str, history: History) -> Infallible {
+    async fn keep_backing_up(&self, stanza: &str, history: &History) -> Infallible {
         loop {
             let result = self.back_up_if_due(stanza, history).await;
             self.report(&result, "could not take a backup", |status| &mut status.backup_error);
@@ -380,11 +381,13 @@ impl<'a> Archiver<'a> {
         }
     }
 
-    async fn back_up_if_due(&self, stanza: &str, history: History) -> Result<()> {
+    async fn back_up_if_due(&self, stanza: &str, history: &History) -> Result<()> {
         let info = self.info(Some(stanza)).await?.pop();
-        let noted = info.as_ref().and_then(StanzaInfo::history).map(|it| it.timeline);
+        let noted = info.as_ref().and_then(StanzaInfo::history);
+        let is_noted = noted.as_ref().is_some_and(|it| it.timeline == history.timeline);
+        let history = &history.clone().after(noted);
         let backups = info.map_or(Vec::new(), |it| it.backups);
-        if let Some(newest) = backups.last().filter(|_| noted != Some(history.timeline)) {
+        if let Some(newest) = backups.last().filter(|_| !is_noted) {
             let mut annotate = self.command("annotate", Some(stanza))?;
             annotate.arg(format!("--set={}", newest.label)).arg(history_annotation(history));
             outcome(&answer(annotate).await?)?;

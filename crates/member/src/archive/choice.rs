@@ -6,7 +6,7 @@ use std::process::Command;
 
 use interlock_writeset::Position;
 
-use super::histories::{newest_first, require_one_end};
+use super::histories::{newest_first, require_one_end, require_one_line};
 use super::pgbackrest::outcome;
 use super::reader::{RestorePlan, WalReader};
 use super::{Archive, PgBackRest, RecordedCommit, RecoveryTarget, StanzaInfo, Timestamp, time_of};
@@ -168,18 +168,12 @@ impl<'a> Survey<'a> {
         Self { histories, unusable }
     }
 
-    /// Refuses unless one history is the newest by its terms and by its times.
+    /// Refuses unless one history has gone on from all others, and is the newest by its times.
     fn require_one_end(&self) -> Result<()> {
-        if let [newest, next, ..] = &self.histories[..]
-            && let [one, other] = [newest, next].map(|it| it[0].reader.stanza)
-            && one.history().zip(other.history()).is_some_and(|(one, other)| !one.may_follow(other))
-        {
-            return Err(Error::Refused(format!(
-                "cannot tell which stanza has the group's history, since {} and {} have each gone on from \
-                 an earlier one; name the one that you want with --stanza",
-                one.name, other.name
-            )));
-        }
+        let stanzas = self.histories.iter().flatten().map(|it| it.reader.stanza);
+        let mut named = Vec::from_iter(stanzas.filter_map(|it| Some((&*it.name, it.history()?))));
+        named.sort_by_key(|it| Reverse(it.1.term));
+        require_one_line(&named)?;
         let ends = self.histories.iter().map(|history| {
             Vec::from_iter(
                 history.iter().filter_map(|it| Some((&*it.reader.stanza.name, it.last.as_ref()?))),

@@ -4,6 +4,7 @@
 //! only between stanzas of one timeline.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::fmt;
 
 use interlock_peer::TERMS_SKIPPED_AFTER_LOSS;
@@ -16,28 +17,54 @@ use crate::error::{Error, Result};
 const SKEW_MICROS_MAX: i64 = 1_000_000;
 
 /// The timeline that a stanza's member was on, and a term of it. Each new timeline skips terms.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct History {
     pub timeline: Timeline,
     pub term: u64,
+    /// Some of the timelines that lead to it.
+    pub ancestors: BTreeSet<Timeline>,
 }
 
 impl History {
-    /// If not, the two have each gone on from a third, as when both sites were recovered.
-    pub fn may_follow(self, older: Self) -> bool {
-        self.term >= older.term + TERMS_SKIPPED_AFTER_LOSS
+    /// Whether it is known to have gone on from `older`, by its own ancestors and those that `all` name.
+    /// If not, the two may each have gone on from a third, as when both sites were recovered.
+    pub fn follows(&self, older: &Self, all: &[&Self]) -> bool {
+        let mut line = BTreeSet::from([self.timeline]);
+        let adds_to = |line: &BTreeSet<_>, it: &Self| {
+            line.contains(&it.timeline) && !it.ancestors.is_subset(line)
+        };
+        while let Some(next) = all.iter().find(|it| adds_to(&line, it)) {
+            line.extend(&next.ancestors);
+        }
+        let is_first = older.term < TERMS_SKIPPED_AFTER_LOSS;
+        line.contains(&older.timeline) || is_first && self.term >= TERMS_SKIPPED_AFTER_LOSS
+    }
+
+    /// Adds what its stanza has noted before.
+    pub fn after(mut self, noted: Option<Self>) -> Self {
+        let earlier =
+            noted.into_iter().flat_map(|it| it.ancestors.into_iter().chain([it.timeline]));
+        self.ancestors.extend(earlier);
+        self.ancestors.remove(&self.timeline);
+        self
     }
 
     pub fn parse(text: &str) -> Option<Self> {
-        let (timeline, term) = text.split_once('-')?;
-        let timeline = codec::decode(&hex::decode(timeline).ok()?).ok()?;
-        Some(Self { timeline, term: term.parse().ok()? })
+        let timeline = |text| codec::decode(&hex::decode(text).ok()?).ok();
+        let mut parts = text.split('-');
+        Some(Self {
+            timeline: timeline(parts.next()?)?,
+            term: parts.next()?.parse().ok()?,
+            ancestors: parts.map(timeline).collect::<Option<_>>()?,
+        })
     }
 }
 
 impl fmt::Display for History {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "{}-{}", hex::encode(codec::encode(&self.timeline)), self.term)
+        let spell = |timeline| hex::encode(codec::encode(timeline));
+        write!(out, "{}-{}", spell(&self.timeline), self.term)?;
+        self.ancestors.iter().try_for_each(|it| write!(out, "-{}", spell(it)))
     }
 }
 
@@ -56,6 +83,20 @@ pub fn newest_first<T>(mut stanzas: Vec<T>, of: impl Fn(&T) -> Option<History>) 
         }
     }
     histories
+}
+
+/// Refuses unless the newest history has gone on from every other. It is given each stanza that names
+/// one, the newest first.
+pub fn require_one_line(stanzas: &[(&str, History)]) -> Result<()> {
+    let all = Vec::from_iter(stanzas.iter().map(|it| &it.1));
+    let Some((one, newest)) = stanzas.first() else { return Ok(()) };
+    match stanzas.iter().find(|it| !newest.follows(&it.1, &all)) {
+        None => Ok(()),
+        Some((other, _)) => Err(Error::Refused(format!(
+            "cannot tell which stanza has the group's history, since {one} and {other} may each have \
+             gone on from an earlier one; name the one that you want with --stanza"
+        ))),
+    }
 }
 
 /// Refuses to take the stanza that reaches furthest in the newest history for the end of the archive, if
@@ -88,22 +129,33 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn stanzas_are_sorted_by_timeline_and_one_that_names_none_goes_with_the_oldest() {
-        let history = |group, term| Some(History { timeline: Timeline::of_group(group), term });
-        let all =
-            [("a", history(1, 5)), ("b", None), ("c", history(2, 1 << 32)), ("d", history(1, 7))];
-        let sorted = newest_first(all.to_vec(), |it| it.1);
-        let names = sorted.iter().map(|it| String::from_iter(it.iter().map(|it| it.0)));
-        assert_eq!(Vec::from_iter(names), ["c", "dab"]);
-        assert_eq!(History::parse(&all[2].1.unwrap().to_string()), all[2].1);
+    fn history(timeline: u128, term: u64, ancestors: &[u128]) -> History {
+        let ancestors = ancestors.iter().copied().map(Timeline::of_group).collect();
+        History { timeline: Timeline::of_group(timeline), term, ancestors }
     }
 
     #[test]
-    fn of_two_recoveries_from_one_history_neither_follows_the_other() {
-        let [old, site, rescue] = [7, (1 << 32) + (9 << 20), (1 << 32) + (15 << 20)]
-            .map(|term| History { timeline: Timeline::of_group(term.into()), term });
-        assert!(site.may_follow(old) && rescue.may_follow(old) && !rescue.may_follow(site));
+    fn stanzas_are_sorted_by_timeline_and_one_that_names_none_goes_with_the_oldest() {
+        let of = |timeline, term| Some(history(timeline, term, &[8, 9]));
+        let all = [("a", of(1, 5)), ("b", None), ("c", of(2, 1 << 32)), ("d", of(1, 7))];
+        let sorted = newest_first(all.to_vec(), |it| it.1.clone());
+        let names = sorted.iter().map(|it| String::from_iter(it.iter().map(|it| it.0)));
+        assert_eq!(Vec::from_iter(names), ["c", "dab"]);
+        assert_eq!(History::parse(&of(2, 1 << 32).unwrap().to_string()), all[2].1);
+    }
+
+    #[test]
+    fn of_two_recoveries_from_one_history_neither_follows_the_other_however_far_it_has_skipped() {
+        let is_one_line = |all: &[&History]| {
+            require_one_line(&Vec::from_iter(all.iter().map(|&it| ("", it.clone())))).is_ok()
+        };
+        let (old, site) = (history(1, 7, &[]), history(2, (1 << 32) + (9 << 20), &[]));
+        let rescue = history(3, (1 << 32) + (15 << 20), &[1]);
+        let second = history(4, 3 << 32, &[]).after(Some(rescue.clone()));
+        let third = history(5, 5 << 32, &[4]);
+        assert!(is_one_line(&[&site, &old]) && is_one_line(&[&third, &second, &rescue, &old]));
+        assert!(!is_one_line(&[&rescue, &site, &old]) && !is_one_line(&[&second, &site, &old]));
+        assert!(!is_one_line(&[&third, &second, &site]) && !is_one_line(&[&third, &rescue]));
     }
 
     #[test]

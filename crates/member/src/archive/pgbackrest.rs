@@ -248,7 +248,7 @@ pub fn settings_annotation(lines: &str) -> String {
 }
 
 /// The option that annotates a backup with its stanza's history.
-pub fn history_annotation(history: History) -> String {
+pub fn history_annotation(history: &History) -> String {
     format!("--annotation={HISTORY_ANNOTATION}={history}")
 }
 

@@ -304,6 +304,7 @@ impl ApplyLoop {
             }
             let member = self.shared.config.member;
             let was_counted = self.machine.reports.counts(member);
+            let timeline = self.machine.lineage.timeline;
             let read = self.machine.read(entry, |step| {
                 let Step { position, caller, member, proposed_at, mut effect } = step;
                 if self.shared.config.records_batches {
@@ -361,6 +362,9 @@ impl ApplyLoop {
                 }
             });
             read?;
+            if self.machine.lineage.timeline != timeline {
+                self.shared.former_timelines.lock().push(timeline);
+            }
             let position = self.machine.certifier.position();
             self.has_departed |= was_counted
                 && !self.machine.reports.counts(member)
