@@ -68,7 +68,6 @@ What their authors saw and did not follow. Most come of reading.
 - Bare CR line ends in postgresql.conf are misread. Leads not tried: format 6 with a member down; power cuts and full disks during a backup or an upgrade.
 - `session/overloads.rs`: false refusals matter most (two were found and mended). Try PostGIS, intarray, pg_trgm, hstore, named and variadic arguments, parallel workers, partition keys.
 - `keys_to_mend()` now scans tables for their owner: inside transactions, beside migrations.
-- `_renamed_by_upgrade` (a user's function in schema `interlock`) has no test.
 - `init` as root and the first start as the service's user, under systemd (the token in /dev/shm). Standbys, also from `pg_basebackup -R`.
 
 ## Unsteady tests

@@ -228,6 +228,38 @@ fn indexes_that_were_swapped_in_a_backup_of_format_4_are_built_again() {
 }
 
 #[test]
+fn a_users_objects_in_our_schema_give_up_the_names_that_a_later_format_takes() {
+    let (archive, _) = unpack("backup-4");
+    let backup = archive.path().join("backup");
+    if nix::unistd::geteuid().is_root() {
+        run(Command::new("chown").args(["-R", "postgres:"]).arg(&backup)).succeeds();
+    }
+    let objects = "CREATE TYPE interlock.leaving AS ENUM ('now');
+                   CREATE TYPE interlock.feed AS (kind interlock.leaving[]);
+                   CREATE TABLE interlock.slots (id int CONSTRAINT feed_order PRIMARY KEY, it interlock.feed);
+                   INSERT INTO interlock.slots VALUES (1, '({now})');
+                   CREATE FUNCTION interlock.list_lock_waits() RETURNS int RETURN 7;
+                   CREATE VIEW interlock.lock_waits AS SELECT *, interlock.list_lock_waits() FROM interlock.slots;
+                   GRANT SELECT ON interlock.lock_waits TO PUBLIC";
+    let arguments = ["--single", "-j", "-F", "-c", "exit_on_error=on", "interlock"];
+    let postgres = format!("/usr/lib/postgresql/{STORED_MAJOR}/bin/postgres");
+    super::operator::plain_postgres(&backup, &postgres, &arguments, objects);
+    fs::write(backup.join("accept-copy"), "").unwrap();
+    let mut machine = Machine::bare();
+    machine.postgres_major = Some(STORED_MAJOR);
+    machine.init(&["--from", backup.to_str().unwrap()]).succeeds();
+    allow_other_locales(&machine);
+    machine.start();
+    machine.wait_for_state(State::Online);
+    let session = session(&machine);
+    assert_eq!(session.value("TABLE interlock.lock_waits_renamed_by_upgrade"), "1|({now})|7");
+    assert_eq!(session.number("SELECT count(blocking_pid) FROM interlock.lock_waits"), 0);
+    let key = "SELECT conname FROM pg_constraint WHERE conname LIKE 'feed_order%'";
+    assert_eq!(session.value(key), "feed_order_renamed_by_upgrade");
+    session.run("INSERT INTO customer (email) VALUES ('new@bahn.example')");
+}
+
+#[test]
 fn a_directory_of_a_later_format_is_refused_and_left_untouched() {
     let mut machine = Machine::bare();
     machine.init(&[]).succeeds();

@@ -23,12 +23,6 @@ const SCRIPTS: &[(u32, &str)] = include!(concat!(env!("OUT_DIR"), "/migrations.r
 /// Selects the format of a database. The answer is 1 for formats 4 and 5.
 pub const FORMAT_SQL: &str = "SELECT extversion FROM pg_extension WHERE extname = 'interlock'";
 
-/// Renames any function that a user has put into our schema under a name that the `:scripts` take.
-const FREE_NAMES: &str = "
-    UPDATE pg_proc SET proname = proname || '_renamed_by_upgrade'
-    WHERE pronamespace = 'interlock'::regnamespace AND probin IS DISTINCT FROM 'interlock'
-      AND strpos(:scripts, format('FUNCTION interlock.%s(', proname)) > 0;";
-
 /// What the release of `replicator/src/next_release.rs` adds.
 const NEXT_SCRIPT: Option<(u32, &str)> = match cfg!(feature = "next-release") {
     true => Some((
@@ -84,7 +78,7 @@ async fn migrate(client: &Client, from: u32, to: u32) -> Result<String, tokio_po
     if due.is_empty() {
         return client.batch_execute(&label).await.map(|()| label);
     }
-    let free_names = FREE_NAMES.replace(":scripts", &quote_literal(&due));
+    let free_names = include_str!("free_names.sql").replace(":scripts", &quote_literal(&due));
     let making = [include_str!("prologue.sql"), &free_names, &due].join("\n");
     client.batch_execute(&making).await?;
 
@@ -138,6 +132,15 @@ mod format_tests {
         // Release 0.2.0 ran a `10-feed.sql` with the same result, which failed without LZ4.
         let needed_lz4 = (10, 0xeaca_1ad6_3285_3b24_u64.to_be_bytes());
         interlock_golden::values("extension-sql", digests.chain([superseded, needed_lz4]));
+    }
+
+    #[test]
+    fn scripts_make_only_objects_whose_names_are_freed() {
+        let freed = ["FUNCTION", "OR REPLACE FUNCTION", "TABLE", "VIEW", "DOMAIN"];
+        for statement in SCRIPTS.iter().flat_map(|(_, script)| script.split("CREATE ").skip(1)) {
+            let makes = |kind| statement.starts_with(&format!("{kind} interlock."));
+            assert!(freed.iter().any(makes) || statement.starts_with("INDEX "), "{statement}");
+        }
     }
 
     #[test]

@@ -228,7 +228,10 @@ pub(super) fn adopt(
     run("UPDATE interlock.applied SET position = 0, digest = 0")?;
     run("UPDATE interlock.voided SET voided_at = -voided_at WHERE voided_at > 0")?;
     // Nor may a slot, whose positions were the old log's.
-    if run("SELECT to_regclass('interlock.slots') IS NOT NULL")? == ["t"] {
+    // Before format 10, a table of that name is a user's.
+    let has_slots = "SELECT count(*) > 0 FROM pg_depend WHERE deptype = 'e' \
+                     AND classid = 'pg_class'::regclass AND objid = to_regclass('interlock.slots')";
+    if run(has_slots)? == ["t"] {
         run("TRUNCATE interlock.slots, interlock.feed")?;
     }
     let types = settings.get(PORTABLE_TYPES).map(toml::Value::from);
