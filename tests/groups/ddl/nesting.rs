@@ -164,3 +164,36 @@ fn a_temporary_definition_leaves_permanent_objects_alone() {
     );
     group.assert_identical();
 }
+
+#[test]
+fn a_functions_write_to_a_catalog_is_refused_beside_any_other_statement() {
+    let group = Group::start(1);
+    let admin = group.superuser(1);
+    admin.run("CREATE TABLE booking (id int PRIMARY KEY)");
+    let mut calls = vec!["pg_replication_origin_create('depot')"];
+    if interlock_tests::postgres_major() >= 18 {
+        calls.push("pg_restore_relation_stats('schemaname', 'public', 'relname', 'booking', 'relpages', 9)");
+    }
+    for sql in [
+        "CREATE TABLE fare (); SELECT CALL",
+        "SELECT CALL; CREATE TABLE fare ()",
+        "CREATE TEMP TABLE scratch (); SELECT CALL",
+        "SELECT CALL; ANALYZE booking; INSERT INTO booking VALUES (1)",
+        "LOCK booking; SELECT CALL",
+        "NOTIFY sold; SELECT CALL",
+        "EXPLAIN ANALYZE SELECT CALL",
+        "BEGIN; DECLARE it CURSOR FOR SELECT CALL; FETCH it; COMMIT",
+        "DO $$ BEGIN CREATE TABLE fare (); PERFORM CALL; CREATE TABLE toll (); END $$",
+        "CREATE TABLE fare AS SELECT CALL IS NULL AS it",
+    ] {
+        calls.iter().for_each(|call| _ = admin.fails(&sql.replace("CALL", call), "0A000"));
+    }
+    assert_eq!(
+        admin.value("SELECT count(*), to_regclass('fare') IS NULL FROM pg_replication_origin"),
+        "0|t"
+    );
+    admin.run(&format!(
+        "BEGIN; CREATE TABLE fare (); SAVEPOINT it; SELECT {}; ROLLBACK TO it; CREATE TABLE toll (); COMMIT",
+        calls[0]
+    ));
+}

@@ -21,10 +21,7 @@ pub fn is_needed() -> bool {
     // SAFETY: a transaction is running. Without an id it has written nothing.
     let has_written = unsafe { pg_sys::GetTopTransactionIdIfAny() } != pg_sys::InvalidTransactionId;
     if has_written {
-        // Only the first transaction of a `VACUUM` or a `REINDEX` saw it begin.
-        guard::check(Occasion::Commit {
-            ran_ddl: transaction::is_in_ddl() || transaction::has_run_ddl(),
-        });
+        guard::check(Occasion::of_clients_commit());
     }
     let is_needed = transaction::has_changes() || transaction::name().is_some();
     if has_written && !is_needed {

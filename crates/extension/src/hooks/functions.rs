@@ -66,6 +66,8 @@ hook!(
             #[lane(skips = NotAdmitted)]
             transaction::refuse_local_outcome(function);
             #[lane(skips = NotAdmitted)]
+            transaction::guard::before_function(function);
+            #[lane(skips = NotAdmitted)]
             convoy::before_function(function);
             if convoy::may_read_clock(function) {
                 #[lane(skips = NotAdmitted)]

@@ -70,7 +70,9 @@ hook!(
         if is_committing && !is_handed_off {
             if !is_client() && is_background() {
                 #[lane(skips = NotAdmitted)]
-                transaction::guard::check(transaction::guard::Occasion::Commit { ran_ddl: true });
+                transaction::guard::check(transaction::guard::Occasion::Commit {
+                    excuses_catalogs: true,
+                });
             }
             #[lane(skips = Gateway)]
             crate::data::checkpoints::delay_until_committed();

@@ -76,7 +76,7 @@ fn excuse<R>(is_script: bool, run: impl FnOnce() -> R) -> R {
     if outstanding.is_empty() {
         encode_events();
     }
-    let result = EXCUSED.during(true, run);
+    let result = guard::writing_catalogs(|| EXCUSED.during(true, run));
     guard::settle(&outstanding, is_script);
     result
 }

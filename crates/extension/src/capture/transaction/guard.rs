@@ -7,13 +7,20 @@ use pgrx::pg_sys::{self, Oid};
 use rustc_hash::FxHashMap;
 
 use super::with;
-use crate::pg::backend::{cells, text};
+use crate::pg::backend::{Local, cells, text};
 use crate::pg::catalog;
 use crate::pg::compat::{self, Counts};
 use crate::pg::error::refuse;
 
 /// `pg_largeobject` and `pg_largeobject_metadata`.
 const LARGE_OBJECT_CATALOGS: [u32; 2] = [2613, 2995];
+
+/// The built-in functions that write to a catalog: `pg_import_system_collations`, `pg_replication_origin_create`
+/// and `_drop`, and those of PostgreSQL 18 that restore and clear statistics.
+const CATALOG_WRITERS: [u32; 7] = [3445, 6003, 6004, 6362, 6363, 6397, 6398];
+
+/// On while a statement runs whose own work is to write to the catalogs.
+static MAY_WRITE_CATALOGS: Local<bool> = Local::new(false);
 
 /// For each table, the writes that are accounted for.
 pub type WriteCounts = FxHashMap<Oid, Counts>;
@@ -41,14 +48,62 @@ pub enum Occasion {
     /// Triggers of a statement that is still running may not have fired yet.
     SchemaChange,
     Commit {
-        ran_ddl: bool,
+        excuses_catalogs: bool,
     },
+}
+
+impl Occasion {
+    /// A statement such as `VACUUM` commits before its writes to the catalogs are accounted for.
+    pub fn of_clients_commit() -> Self {
+        Self::Commit { excuses_catalogs: MAY_WRITE_CATALOGS.get() }
+    }
+}
+
+/// Runs DDL, and accounts for what it writes to the catalogs, but for large objects. Any other write to
+/// them would be rolled back by a hand-off, or committed here alone, so the commit is refused.
+pub fn writing_catalogs<R>(run: impl FnOnce() -> R) -> R {
+    if MAY_WRITE_CATALOGS.get() {
+        return run();
+    }
+    let earlier = WriteCounts::from_iter(discrepancies());
+    let result = MAY_WRITE_CATALOGS.during(true, run);
+    for (table, counts) in discrepancies() {
+        if is_catalog(table) && !LARGE_OBJECT_CATALOGS.contains(&table.to_u32()) {
+            let own = counts - earlier.get(&table).copied().unwrap_or_default();
+            with(|transaction| {
+                let known = transaction.write_counts.entry(table).or_default();
+                known.inserted += own.inserted;
+                known.updated += own.updated;
+                known.deleted += own.deleted;
+            });
+        }
+    }
+    result
+}
+
+/// Refuses a function whose writes the counts could not tell from those of the DDL that calls it.
+pub fn before_function(function: Oid) {
+    if MAY_WRITE_CATALOGS.get()
+        && CATALOG_WRITERS.contains(&function.to_u32())
+        && super::is_capturing()
+    {
+        // SAFETY: it is about to be called, so it exists.
+        let name = unsafe { text(pg_sys::get_func_name(function)) };
+        refuse(
+            format!("cannot replicate {name}(), which changes a system catalog directly"),
+            "Leave the call out.",
+        );
+    }
+}
+
+fn is_catalog(table: Oid) -> bool {
+    // SAFETY: only compares the number.
+    unsafe { pg_sys::IsCatalogRelationOid(table) }
 }
 
 pub fn check(occasion: Occasion) {
     for (table, _) in discrepancies() {
-        // SAFETY: only compares the number.
-        if unsafe { pg_sys::IsCatalogRelationOid(table) } {
+        if is_catalog(table) {
             check_catalog(table, occasion);
         } else if is_permanent(table) {
             refuse_uncaptured(table, occasion);
@@ -58,34 +113,28 @@ pub fn check(occasion: Occasion) {
 
 /// The writes to permanent tables that are not accounted for, or not yet.
 pub fn outstanding() -> WriteCounts {
-    // SAFETY: only compares the number.
-    let is_catalog = |table| unsafe { pg_sys::IsCatalogRelationOid(table) };
     discrepancies()
         .into_iter()
         .filter(|&(table, _)| !is_catalog(table) && is_permanent(table))
         .collect()
 }
 
-/// Accepts what DDL writes without capture: catalogs but for large objects, and the tables that it
-/// fills, except for what is `outstanding`. Only an extension's script may write any table.
+/// Accepts what DDL writes without capture to the tables that it fills, except for what is `outstanding`.
+/// Only an extension's script may write any table.
 pub fn settle(outstanding: &WriteCounts, is_script: bool) {
     let mut written = Vec::new();
     compat::written_tables(|table, counts| written.push((table, counts)));
     for (table, counts) in written {
         let counts = counts - outstanding.get(&table).copied().unwrap_or_default();
         let is_settled = with(|it| it.write_counts.get(&table) == Some(&counts));
-        if !is_settled
-            && !LARGE_OBJECT_CATALOGS.contains(&table.to_u32())
-            && (is_script || may_be_filled_by_ddl(table))
-        {
+        if !is_settled && !is_catalog(table) && (is_script || may_be_filled_by_ddl(table)) {
             with(|transaction| transaction.write_counts.insert(table, counts));
         }
     }
 }
 
 fn may_be_filled_by_ddl(table: Oid) -> bool {
-    // SAFETY: only compares the number.
-    if unsafe { pg_sys::IsCatalogRelationOid(table) } || !is_permanent(table) {
+    if !is_permanent(table) {
         return true;
     }
     let table = catalog::open(table, pg_sys::AccessShareLock);
@@ -99,9 +148,8 @@ pub fn check_local_commit() {
         written.extend((it.inserted != it.deleted || it.updated != 0).then_some(table))
     });
     for table in written {
-        // SAFETY: only compares the number.
-        if unsafe { !pg_sys::IsCatalogRelationOid(table) } && is_permanent(table) {
-            refuse_uncaptured(table, Occasion::Commit { ran_ddl: true });
+        if !is_catalog(table) && is_permanent(table) {
+            refuse_uncaptured(table, Occasion::Commit { excuses_catalogs: true });
         }
     }
 }
@@ -131,7 +179,7 @@ fn check_catalog(catalog: Oid, occasion: Occasion) {
     // any look-up of a name, and is emptied when the backend exits.
     // SAFETY: a plain global.
     let is_exiting = unsafe { pg_sys::proc_exit_inprogress };
-    if occasion == (Occasion::Commit { ran_ddl: false })
+    if occasion == (Occasion::Commit { excuses_catalogs: false })
         && catalog != pg_sys::NamespaceRelationId
         && !is_exiting
     {
@@ -176,10 +224,7 @@ pub fn check_target(table: Oid) {
     let is_ours = || unsafe {
         text(pg_sys::get_namespace_name(pg_sys::get_rel_namespace(table))) == "interlock"
     };
-    // SAFETY: only compares the number.
-    if unsafe { pg_sys::IsCatalogRelationOid(table) }
-        || crate::data::values::is_founding(table) && is_ours()
-    {
+    if is_catalog(table) || crate::data::values::is_founding(table) && is_ours() {
         refuse_catalog_write(table);
     }
 }

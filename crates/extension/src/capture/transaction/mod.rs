@@ -76,7 +76,6 @@ struct Transaction {
     cut_at: usize,
     order: order::Order,
     write_counts: WriteCounts,
-    ran_ddl: bool,
     /// It has made a schema change, even if it has rolled that back.
     changed_schema: bool,
     /// How many events the last compaction left.
@@ -432,11 +431,6 @@ pub fn recycle(mut events: Vec<Event>) {
             it.events = events;
         }
     });
-}
-
-/// Whether it has begun any statement that may write to the catalogs.
-pub fn has_run_ddl() -> bool {
-    with(|it| it.ran_ddl)
 }
 
 /// Has the write set applied with no other batch under way.

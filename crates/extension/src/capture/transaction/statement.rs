@@ -6,7 +6,7 @@ use std::ffi::{CStr, c_char};
 use interlock_link::Report;
 use pgrx::pg_sys::{self, CmdType, CommandTag, NodeTag};
 
-use super::{guard, is_capturing, start, with};
+use super::{guard, is_capturing, start};
 use crate::pg::backend::{Local, text};
 use crate::pg::lifetime::PerTransaction;
 use crate::pg::settings::{builtin, is_client};
@@ -180,13 +180,13 @@ pub fn around_utility(utility: &Utility, at_end: fn(), run: impl FnOnce()) {
         | NodeTag::T_DoStmt
         | NodeTag::T_CallStmt
         | NodeTag::T_ClusterStmt => {}
-        _ => {
-            with(|transaction| transaction.ran_ddl = true);
-            may_lock_tables = utility.tag() == NodeTag::T_LockStmt || changes_schema(utility);
-        }
+        _ => may_lock_tables = utility.tag() == NodeTag::T_LockStmt || changes_schema(utility),
     }
     let is_outermost = !IN_UTILITY.get();
-    IN_UTILITY.during(true, run);
+    IN_UTILITY.during(true, || match is_client() && may_write_catalogs(utility) {
+        true => guard::writing_catalogs(run),
+        false => run(),
+    });
     if may_lock_tables {
         start::move_to_present();
     }
@@ -210,6 +210,16 @@ pub fn around_utility(utility: &Utility, at_end: fn(), run: impl FnOnce()) {
             at_end();
             super::snapshot::after_statement();
         }
+    }
+}
+
+/// Whether the statement does so by itself, and not only through others that pass here.
+fn may_write_catalogs(utility: &Utility) -> bool {
+    use NodeTag::*;
+    match utility.tag() {
+        T_DiscardStmt | T_VacuumStmt | T_ReindexStmt | T_ClusterStmt => true,
+        T_ExecuteStmt | T_PrepareStmt | T_DeclareCursorStmt => false,
+        _ => changes_schema(utility),
     }
 }
 
