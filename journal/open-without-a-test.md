@@ -6,10 +6,6 @@ and the fixes named here come of reading. The README's [known issues](../README.
 
 ## Doubled or lost
 
-- **On 18, `pg_restore_relation_stats` is confirmed and lost beside a schema change** (K341, `restored-statistics-vanish-beside-a-schema-change`). `guard::check_catalog` excuses every write to a catalog
-  after one, and the hand-off rolls it back. Refuse the function itself.
-- **A replica that has warned of voters that went back later copies their data** (`warning-replica-wipes-itself-when-the-lead-moves`). [The fix](bugs/voters-that-go-back-overwrite-the-others.md) remembers the false leader only in memory. It needs a mark on the replica's disk.
-- **A restore can take a rescued old member's history for the newest,** if that has skipped terms twice and archived last. [The fix](bugs/restore-takes-an-abandoned-history.md) ranks timelines by their terms.
 - **A refill that loops over an empty copy in the client drops the rows that came meanwhile.** It runs no insert, which is what [the fix](bugs/refill-from-an-empty-copy.md) goes by.
 - **A procedure that loops over a slot's changes and commits as it goes loses the rest at a conflict** (`procedure-gets-40001-after-its-slot-has-moved`). Its first `COMMIT` moves the slot past all that it fetched, and a later transaction of a procedure is not run again.
 - **A subscriber with two publications misses the sales made while one was dropped and made again** (`second-publication-hides-a-gap`). [The reader](bugs/feed-describes-a-commit-as-of-another-moment.md) takes that for a publication that is newly added. The slot would have to remember which it had.
@@ -24,8 +20,6 @@ and the fixes named here come of reading. The README's [known issues](../README.
 
 ## Outages
 
-- **A user's table, view or type in the schema `interlock` keeps an upgraded group down,** if a later format takes its name, such as `lock_waits` (K338, `view-named-lock-waits-keeps-an-upgraded-group-down`).
-  The migration fails at every start, and the old release refuses the directory. `FREE_NAMES` renames only functions, and should rename these too.
 - **With any slot, 25 small rows of an unpublished table stop all sales for 15 s** (`feed-prints-unpublished-rows-and-stops-all-sales`). Their JSON has numbers like `1e131000`, and every applier prints them as 3 GB of text
   (`RowRecorder::record`). Record the stored bytes, and let the reader print them.
 
