@@ -14,6 +14,6 @@
 
 The test showed the same mistake in `init --from`, which emptied `interlock.slots` and `interlock.feed` by name, or failed. It now asks whether they belong to the extension.
 
-**Test.** `operations::upgrades::a_users_objects_in_our_schema_give_up_the_names_that_a_later_format_takes`.
+**Test.** `operations::upgrades::a_users_objects_in_our_schema_give_up_the_names_that_a_later_format_takes`. `rolling_upgrades::sql_that_would_fail_…` made its script fail by this very bug. It now also takes the name with the suffix, and then checks the renaming through the log.
 
-**Not covered.** A commit that a member has yet to apply at the upgrade still names such an object by its old name. Stop the members in order, once they have applied the whole log.
+**Not covered.** The migration still fails if the name with the suffix is taken too. A commit that a member has yet to apply at the upgrade still names such an object by its old name. Stop the members in order, once they have applied the whole log.

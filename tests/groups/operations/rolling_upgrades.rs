@@ -217,12 +217,13 @@ fn sql_that_would_fail_is_found_before_the_raise_and_event_triggers_do_not_see_i
     let group = Group::start(1);
     let superuser = group.superuser(1);
     superuser.run("CREATE VIEW interlock.next_release AS SELECT 1");
+    superuser.run("CREATE VIEW interlock.next_release_renamed_by_upgrade AS SELECT 2");
     upgrade_all(&group);
     finalize(&group, 1).fails_with("nothing was finalized");
     assert_eq!(group.status(1).format, Some(OLD));
 
     let superuser = group.superuser(1);
-    superuser.run("DROP VIEW interlock.next_release");
+    superuser.run("DROP VIEW interlock.next_release_renamed_by_upgrade");
     superuser.run(
         "CREATE FUNCTION veto() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no'; END $$",
     );
@@ -232,6 +233,7 @@ fn sql_that_would_fail_is_found_before_the_raise_and_event_triggers_do_not_see_i
     );
     finalize(&group, 1).succeeds();
     assert_upgraded(&group);
+    assert_eq!(group.superuser(1).value("TABLE interlock.next_release_renamed_by_upgrade"), "1");
 }
 
 #[test]
