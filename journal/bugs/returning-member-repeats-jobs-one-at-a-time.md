@@ -12,7 +12,7 @@
 
 **Fix.** Such a member gives jobs [head starts](../../crates/replicator/src/jobs/README.md#head-starts), at the places of the log where the others began their trials.
 
-**Test.** `faults::head_starts::a_member_that_returns_does_jobs_side_by_side_however_far_ahead_their_commits_lie`. The script needs ten idle cores, and has not been run on the fix, so how fast the member gains is not measured.
+**Test.** `faults::head_starts::a_member_that_returns_does_jobs_side_by_side_however_far_ahead_their_commits_lie`. The script passed once, on four cores and a debug build: 7 s behind at 3,900 rows a second, the member was online within 10 s. It asks for ten cores, and has not been run so.
 
 **Cost.** A recovering member may read part of its log twice, and may begin a job that is aborted later. It begins a job again if that is still open when it has caught up.
 
