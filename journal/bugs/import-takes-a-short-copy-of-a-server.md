@@ -14,6 +14,6 @@
 
 **Test.** `operations::incomplete_copies::a_copy_of_a_plain_server_that_lacks_part_of_a_table_is_doubted`.
 
-**Cost.** An import reads one index of each table. Statistics that were set by hand can cause a doubt, which `accept-copy` ends.
+**Cost.** An import reads one index of each table. Wrong statistics [can cause a doubt](import-doubts-a-sound-server.md).
 
 **Limit.** The directory has no other evidence. A table without an index may still lack pages that were added since its last vacuum or analysis, and a plain server's `postgresql.conf` may be cut short. A `pg_basebackup` is checked in full.

@@ -84,7 +84,7 @@ fn a_copy_of_a_plain_server_that_lacks_part_of_a_table_is_doubted() {
     let (scratch, whole) = super::import::source(&[], schema);
     let damages = [
         ("indexed", Some(8192), "is shorter than its index says"),
-        ("analyzed", Some(8192), "or shorter than its catalog says"),
+        ("analyzed", Some(8192), "is shorter than its catalog says"),
         ("unindexed", None, "is missing"),
     ];
     let files = damages.map(|(table, ..)| fs::read_link(whole.join(table)).unwrap());
@@ -103,4 +103,32 @@ fn a_copy_of_a_plain_server_that_lacks_part_of_a_table_is_doubted() {
         assert!(refusal.stderr.contains(&format!("public.{table}")), "{refusal:?}");
         refusal.fails_with(cause);
     }
+}
+
+#[test]
+fn a_plain_server_is_not_doubted_for_statistics_that_outlast_a_truncate() {
+    let load = |table, rows| {
+        format!(
+            "CREATE TABLE {table} (id int);\n\nBEGIN; TRUNCATE {table};
+             INSERT INTO {table} SELECT generate_series(1, 5000); ANALYZE {table}; TRUNCATE {table};
+             INSERT INTO {table} SELECT generate_series(1, {rows}); COMMIT;\n\n"
+        )
+    };
+    let links =
+        "COPY (SELECT format('ln -s %s %s', pg_relation_filepath(oid), relname) FROM pg_class
+                       WHERE relname IN ('refilled', 'also')) TO PROGRAM 'sh'";
+    let schema = load("emptied", 0) + &load("refilled", 500) + &load("also", 500) + links;
+    let (_scratch, source) = super::import::source(&[], &schema);
+    let links = ["refilled", "also"].map(|table| source.join(table));
+    let files = links.each_ref().map(|link| fs::canonicalize(link).unwrap());
+    links.iter().for_each(|link| fs::remove_file(link).unwrap());
+    let said = Machine::bare().init(&["--from", source.to_str().unwrap()]).succeeds();
+    assert!(!said.contains("may not be whole"), "{said}");
+
+    for file in files {
+        fs::File::options().write(true).open(file).unwrap().set_len(8192).unwrap();
+    }
+    let refusal = Machine::bare().init(&["--from", source.to_str().unwrap()]);
+    let named = ["public.refilled", "public.also", "emptied"].map(|it| refusal.stderr.contains(it));
+    assert_eq!(named, [true, true, false], "{refusal:?}");
 }

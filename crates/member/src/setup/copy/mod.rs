@@ -89,7 +89,7 @@ impl CheckedCopy {
             && source.purpose == Purpose::Found
             && doubts.is_empty()
         {
-            doubts.extend(relations::doubt_of_lengths(database, place)?);
+            doubts.extend(relations::doubts_of_lengths(database, place)?);
         }
         source.settle(&doubts).map(|findings| source.checked(format, findings))
     }
