@@ -14,6 +14,6 @@
 
 **Test.** `operations::lost_sites::recover_skips_values_of_sequences_and_refuses_the_old_consumers_as_a_take_over_does`, which gives the order on a member that is not elected.
 
-**Cost.** Every `recover` leaves a gap in each sequence and costs every consumer a new copy, even if nothing was lost. An order with another number than the default is told in a take-over's message, so it does not end the order of a dead member, and 0.2.0 cannot read its file. A survivor of 0.2.0 that is elected skips nothing for an order with the default.
+**Cost.** Every `recover` leaves a gap in each sequence and costs every consumer a new copy, even if nothing was lost. An order with another number than the default is told in a take-over's message, so it does not end the order of a dead member, and 0.2.0 cannot read its file. A survivor of 0.2.0 that was elected [skipped nothing at first](recover-skips-nothing-under-an-older-leader.md).
 
 **Not changed.** `vouch` and `accept-copy` give up commits only if the operator's word was wrong, and skip nothing.

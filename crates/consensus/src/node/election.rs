@@ -26,6 +26,8 @@ pub struct Election {
     grants: BTreeMap<MemberId, Trust>,
     /// The highest commit index that another candidate has shown.
     rival_commit: Index,
+    /// The last candidate to ask for a vote knew of an order. The vote's `survivors` then hold it to this member's.
+    pub is_asked_in_a_recovery: bool,
     random: u64,
 }
 
@@ -38,6 +40,7 @@ impl Election {
             round,
             grants,
             rival_commit: 0,
+            is_asked_in_a_recovery: false,
             random: seed,
         };
         // Long enough for a leader, if there is one, to find this member first.
@@ -183,7 +186,8 @@ impl Node {
     }
 
     pub(super) fn hear_election(&mut self, from: MemberId, trust: Trust, body: Body) {
-        if let Body::RequestVote { last, .. } = body {
+        if let Body::RequestVote { last, settled, .. } = body {
+            self.election.is_asked_in_a_recovery = settled.is_some();
             self.shown_logs.insert(from, (last, self.now));
             if self.voter_ahead_of(last).is_some() {
                 return;

@@ -47,6 +47,12 @@ impl Node {
     }
 
     pub(super) fn note_take_over(&mut self, giver: MemberId, skipped_values: u64) {
+        // An order that lasts is told in these words too, and does not lapse for that.
+        let life = self.contacts.get(&giver).map(|it| it.incarnation);
+        let is_known = self.orders.get(&giver).is_some_and(|it| Some(it.0) == life);
+        if is_known && !self.take_overs.contains_key(&giver) {
+            return;
+        }
         let lapses_at = self.now + self.timing.order_life();
         self.take_overs.insert(giver, TakeOver { lapses_at, skipped_values });
     }
@@ -124,6 +130,13 @@ impl Node {
         self.orders.get(&self.id).filter(|_| lasts).map(|(_, order)| order.clone())
     }
 
+    /// Up to format 10, a leader has sequences skip values only if the last that it has heard of an order was
+    /// a take-over. So that is how a member tells its own to the candidate that it votes for.
+    pub(super) fn own_order_for_candidate(&self) -> Option<Body> {
+        let skipped_values = SKIPPED_VALUES_DEFAULT;
+        self.own_order().map(|order| Body::TakeOver { order, skipped_values })
+    }
+
     /// Whether a recovery that is under way goes on without `member`. Only its orders are heard then.
     pub(super) fn leaves_out(&self, member: MemberId) -> bool {
         self.recovery.as_ref().is_some_and(|order| !order.survivors.contains(&member))
@@ -146,7 +159,8 @@ impl Node {
             None => Body::Recover { order, age_ms: age.as_millis() as u64 },
         };
         for member in self.others() {
-            self.send(member, body.clone());
+            let instead = self.own_order_for_candidate().filter(|_| member.0 == self.raft.vote);
+            self.send(member, instead.unwrap_or_else(|| body.clone()));
         }
     }
 
@@ -234,5 +248,82 @@ impl Node {
         let is_as_long =
             (settled.map(rank), rank(last)) >= (own_settled.map(rank), rank(self.lasting_end()));
         if is_as_long { self.last_entry() } else { (0, 0) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use interlock_logstore::{Continuity, LogMetadata, TermAndVote};
+
+    use super::*;
+    use crate::{Message, Timing, Trust};
+
+    /// Flushes and delivers until the two have no more to say. Returns what the first has said to the second.
+    fn talk(nodes: &mut [Node; 2]) -> Vec<Body> {
+        let mut said = Vec::new();
+        for from in [0, 1].repeat(20) {
+            let output = nodes[from].poll();
+            nodes[from].flushed(output.writes.len());
+            let sender = nodes[from].id;
+            for (to, message) in output.messages {
+                // The first has no use for a leader here, and so goes on telling its order.
+                let is_heard = from == 0 || matches!(message.body, Body::RequestVote { .. });
+                if to == nodes[1 - from].id && is_heard {
+                    said.extend((from == 0).then(|| message.body.clone()));
+                    nodes[1 - from].receive(sender, message);
+                }
+            }
+        }
+        said
+    }
+
+    /// Two of five. The first has an order, and the second has the longer log.
+    fn survivors() -> [Node; 2] {
+        let group = Membership::of_voters(&[1, 2, 3, 4, 5].map(|id| (MemberId(id), String::new())));
+        let mut nodes = [1, 2].map(|id| {
+            let vote = TermAndVote { term: 1, vote: 0 };
+            let log = LogMetadata::after(id, 1, (1, group.entry().body), vote);
+            Node::new(MemberId(id), id, log, Continuity::Current, Timing::default())
+        });
+        nodes[0].recover(RecoveryOrder::new([1, 2].map(MemberId).into(), &group), Duration::ZERO);
+        nodes
+    }
+
+    #[test]
+    fn a_leader_of_format_10_knows_how_many_values_to_skip_from_the_vote_on() {
+        let (mut nodes, mut now) = (survivors(), Duration::ZERO);
+        let (mut skipped_by_format_10, mut since_the_vote) = (None, 0);
+        while since_the_vote < 3 {
+            assert!(now < Duration::from_secs(60), "nobody is elected");
+            now += Duration::from_millis(10);
+            nodes.iter_mut().for_each(|it| it.advance(now));
+            for body in talk(&mut nodes) {
+                match body {
+                    Body::Recover { .. } | Body::VoteGranted { order: Some(_), .. } => {
+                        skipped_by_format_10 = None;
+                    }
+                    Body::TakeOver { skipped_values, .. } => {
+                        skipped_by_format_10 = Some(skipped_values);
+                    }
+                    _ => {}
+                }
+                if since_the_vote > 0 || matches!(body, Body::VoteGranted { pre_vote: false, .. }) {
+                    assert_eq!(skipped_by_format_10, Some(SKIPPED_VALUES_DEFAULT), "{body:?}");
+                    since_the_vote += 1;
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn an_order_that_lasts_does_not_lapse_for_being_told_as_a_take_over() {
+        let mut nodes = survivors();
+        talk(&mut nodes);
+        let [giver, mut other] = nodes;
+        let body = giver.own_order_for_candidate().unwrap();
+        other.receive(giver.id, Message { incarnation: 1, trust: Trust::Trusted, body });
+        other.advance(2 * Timing::default().order_life());
+        other.poll();
+        assert!(other.recovery.is_some());
     }
 }

@@ -108,7 +108,15 @@ impl Node {
                 self.give_candidate_time(pre_vote);
                 let candidate = self.contacts[&to].incarnation;
                 let survivors = self.recovery.clone().map(|it| it.survivors).unwrap_or_default();
-                Body::VoteGranted { term, pre_vote, candidate, order: self.own_order(), survivors }
+                let mut order = self.own_order();
+                if !pre_vote
+                    && self.election.is_asked_in_a_recovery
+                    && let Some(told) = self.own_order_for_candidate()
+                {
+                    self.send_when_flushed(to, told);
+                    order = None;
+                }
+                Body::VoteGranted { term, pre_vote, candidate, order, survivors }
             }
             Kind::MsgTimeoutNow => return self.send(to, Body::TimeoutNow { term }),
             // Heartbeats are answered with more than raft-rs knows.
