@@ -6,16 +6,10 @@ and the fixes named here come of reading. The README's [known issues](../README.
 
 ## Doubled or lost
 
-- **A refill that loops over an empty copy in the client drops the rows that came meanwhile.** It runs no insert, which is what [the fix](bugs/refill-from-an-empty-copy.md) goes by.
-- **A procedure that loops over a slot's changes and commits as it goes loses the rest at a conflict** (`procedure-gets-40001-after-its-slot-has-moved`). Its first `COMMIT` moves the slot past all that it fetched, and a later transaction of a procedure is not run again.
-- **A subscriber with two publications misses the sales made while one was dropped and made again** (`second-publication-hides-a-gap`). [The reader](bugs/feed-describes-a-commit-as-of-another-moment.md) takes that for a publication that is newly added. The slot would have to remember which it had.
 - **An old member that is rescued without all its voters is never expelled again** (`rescued-member-sells-beside-the-new-site`). Its forced recovery gives it as many as the new site has, so both sell once they meet.
 
 ## Wrong answers
 
-- **A block with one snapshot finds a swapped table empty,** behind a view, in a partition of another schema, or further down the search path (`swap-behind-a-view-or-a-search-path-shows-an-empty-table`). PostgreSQL does too.
-  [The fix](bugs/snapshot-finds-a-swapped-table-empty.md) wants the renamed schema and the changed rows on one relation.
-- **`auto` and `local` reads go by their member's rights,** so a revoked role can read on one that is behind. [The fix](bugs/transaction-commits-by-a-revoked-right.md) covers their commits, and synchronized reads.
 - **From 17 on, `inactive_since` and the other new columns of `pg_replication_slots` are null** (K320, `alert-on-inactive-slots-never-fires-on-17`). `list_slots` fills only those of 15.
 
 ## Outages

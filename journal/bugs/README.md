@@ -18,12 +18,17 @@ Worst first, as in the README's [known issues](../../README.md#known-issues), wh
 
 - [A `COMMIT` fails, and a library takes that for a sale](failed-commit-passes-for-a-sale.md)
 - [A consumer that compares the feed's transaction ids with a snapshot's skips sales](feed-ids-do-not-fit-snapshots.md)
+- [A subscriber of two publications skips the sales made while one was made again](second-publication-hides-a-gap.md)
+- [A procedure that commits inside a loop over a slot's changes loses the rest at a conflict](procedure-loses-the-rest-of-its-slots-changes.md)
+- [A refill that loops over an empty copy in the client drops the rows that came meanwhile](client-refills-from-an-empty-copy.md)
 - [A machine that goes back in time with its memory can vote with an old log, and a sale can be lost](machine-goes-back-with-its-memory.md)
 - [A disk that drops flushed writes can hide that it has](disk-drops-the-evidence.md)
 
 ### Wrong answers
 
 - [One member's numbers pass for the group's](local-numbers-pass-for-the-groups.md)
+- [A block with one snapshot finds a swapped table empty, behind a view or the search path](swap-behind-a-view-or-a-search-path.md)
+- [An `auto` or `local` read goes by the rights that its member has](stale-read-goes-by-a-revoked-right.md)
 - [A later statement can miss a name that has just been created](later-statement-misses-a-new-name.md)
 - [Unnamed cursors are numbered by the backend](cursors-are-numbered-by-the-backend.md)
 

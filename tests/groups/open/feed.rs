@@ -3,6 +3,8 @@
 use interlock_tests::requests::query;
 use interlock_tests::{Group, Mode, Raw, Session, expect_open};
 
+use crate::transactions::row_locks::blocked;
+
 const BOOKING: &str = "CREATE TABLE booking (id int PRIMARY KEY)";
 
 fn create_slot(session: &Session, plugin: &str) {
@@ -92,4 +94,49 @@ fn a_new_partition_commits_beside_a_sale_under_a_row_filter() {
     assert_eq!(group.synchronized(1).number("SELECT count(*) FROM today"), 2);
     let answer = migration.try_run("COMMIT");
     expect_open("feed-fails-a-commit", answer.is_err_and(|it| it.code == "40001"));
+}
+
+#[test]
+fn a_consumer_of_two_publications_skips_no_sale_while_one_is_made_again() {
+    let group = Group::start(1);
+    let root = group.superuser(1);
+    let publish = "CREATE PUBLICATION sales FOR TABLE booking";
+    root.run(&format!("{BOOKING}; CREATE PUBLICATION fares; {publish}"));
+    create_slot(&root, "pgoutput");
+    let steps = ["DROP PUBLICATION sales", "INSERT INTO booking VALUES (1)", publish];
+    steps.iter().chain(&["INSERT INTO booking VALUES (2)"]).for_each(|sql| _ = root.run(sql));
+    let inserts = root.try_run(
+        "SELECT FROM pg_logical_slot_peek_binary_changes('copy', NULL, NULL,
+             'proto_version', '1', 'publication_names', 'fares,sales') WHERE get_byte(data, 0) = ascii('I')",
+    );
+    expect_open("second-publication-hides-a-gap", inserts.is_ok_and(|it| it.len() == 1));
+}
+
+#[test]
+fn a_procedure_that_commits_as_it_goes_gets_every_change_of_its_slot_beside_a_sale() {
+    let group = Group::in_mode(Mode::Default, 1);
+    let (job, kiosk) = (group.superuser(1), group.superuser(1));
+    job.run(&format!(
+        "{BOOKING}; CREATE TABLE total (id int PRIMARY KEY, counted int, visits int);
+         INSERT INTO total VALUES (1, 0, 0), (2, 0, 0);
+         CREATE PROCEDURE count_sales() LANGUAGE plpgsql AS $$
+         DECLARE sale int;
+         BEGIN
+             FOR sale IN SELECT substring(data FROM '\\d+') FROM pg_logical_slot_get_changes('copy', NULL, NULL)
+                         WHERE data ^@ 'table public.booking' LOOP
+                 UPDATE total SET counted = counted + 1 WHERE id = sale;
+                 COMMIT;
+             END LOOP;
+         END $$"
+    ));
+    create_slot(&job, "test_decoding");
+    kiosk.run("INSERT INTO booking VALUES (1), (2)");
+    kiosk.run("BEGIN; UPDATE total SET visits = 1 WHERE id = 2");
+    let call = blocked(&group, &job, "CALL count_sales()");
+    kiosk.run("COMMIT");
+    if call.wait().is_err() {
+        job.run("CALL count_sales()");
+    }
+    let counted = job.number("SELECT sum(counted) FROM total");
+    expect_open("procedure-loses-the-rest-of-its-slots-changes", counted < 2);
 }

@@ -36,3 +36,32 @@ fn an_upsert_that_waits_for_a_rival_is_no_duplicate_while_its_index_is_rebuilt()
     let is_refused = upsert.wait().is_err_and(|it| it.code == "23505");
     expect_open("upsert-fails-beside-an-index-build", is_refused);
 }
+
+#[test]
+fn a_refill_that_loops_over_an_empty_copy_in_the_client_drops_no_sale() {
+    let group = Group::in_mode(Mode::Default, 1);
+    let migration = group.session(1);
+    migration.run("CREATE TABLE booking (id int PRIMARY KEY)");
+    assert!(migration.run("BEGIN; TABLE booking").is_empty());
+    group.run("INSERT INTO booking VALUES (1)");
+    let has_committed = migration.try_run("TRUNCATE booking; COMMIT").is_ok();
+    let is_lost = has_committed && group.session(1).run("TABLE booking").is_empty();
+    expect_open("client-refills-from-an-empty-copy", is_lost);
+}
+
+#[test]
+fn one_snapshot_finds_no_table_empty_that_a_migration_has_left_on_its_search_path() {
+    let group = Group::start(1);
+    let (owner, kiosk) = (group.session(1), group.optimistic(1));
+    owner.run(
+        "CREATE SCHEMA live; CREATE SCHEMA next; CREATE TABLE fare AS SELECT 100 AS pence;
+         CREATE TABLE live.booking AS SELECT 7 AS seat; CREATE TABLE next.booking (seat int)",
+    );
+    kiosk.run("SET search_path = live, next, public");
+    kiosk.run("BEGIN; TABLE fare");
+    owner.run("UPDATE fare SET pence = 101");
+    owner.run("INSERT INTO next.booking TABLE live.booking");
+    owner.run("DROP TABLE live.booking");
+    let is_empty = kiosk.try_run("TABLE booking").is_ok_and(|it| it.is_empty());
+    expect_open("swap-behind-a-view-or-a-search-path", is_empty);
+}

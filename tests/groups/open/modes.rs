@@ -1,6 +1,6 @@
 //! What is lost by a mode that gives up a promise, and by a fault at a `COMMIT`.
 
-use interlock_tests::{Group, State, eventually, expect_limit, expect_open};
+use interlock_tests::{Group, Session, State, eventually, expect_limit, expect_open};
 
 use crate::transactions::snapshots::{PATIENT, set_locking};
 
@@ -51,4 +51,18 @@ fn a_local_reader_does_not_go_back_in_time_when_it_fails_over() {
     group.wait_for_state(3, State::Minority);
     eventually(|| group.try_session(1)?.try_run(COUNT));
     expect_limit("stale-reader-misses-a-sale", elsewhere.number("SELECT sold FROM train") == 0);
+}
+
+#[test]
+fn a_local_read_goes_by_no_revoked_right() {
+    let group = Group::start(3);
+    group.superuser(1).run(
+        "CREATE ROLE clerk LOGIN PASSWORD 'p'; CREATE TABLE refund (id int); GRANT SELECT ON refund TO clerk",
+    );
+    let clerk = eventually(|| Session::connect(&group.url_as(3, "clerk", "p")));
+    clerk.run("TABLE refund; SET interlock.consistency = local");
+    group.partition(&[3]);
+    group.wait_for_state(3, State::Minority);
+    eventually(|| group.superuser(1).try_run("REVOKE SELECT ON refund FROM clerk"));
+    expect_open("stale-read-goes-by-a-revoked-right", clerk.try_run("TABLE refund").is_ok());
 }
