@@ -132,6 +132,10 @@ impl Node {
         if self.trust() == Trust::Suspect && !self.is_replica() {
             self.trust_on_order();
         }
+        // The word gives up a replica's commits, and this log may be the only one that can win.
+        if self.replica_ahead().is_some() && !self.is_replica() {
+            self.count_on_order();
+        }
         self.accept_word_of_no_growth();
     }
 

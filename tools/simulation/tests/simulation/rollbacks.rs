@@ -58,6 +58,34 @@ fn voters_that_lack_a_replicas_commits_wait_for_a_take_over_or_an_operators_word
 }
 
 #[test]
+fn a_vouch_on_the_shortest_log_gives_up_a_replicas_commits_though_all_disks_are_known_copies() {
+    const REPLICA: u64 = 9;
+    for (seed, size) in (0..TELLINGS).flat_map(|seed| [3, 5].map(|size| (seed, size))) {
+        let (mut world, voters) = group(seed, size, None);
+        world.start(REPLICA);
+        world.order(voters[0], |node| {
+            node.change(Change::AddReplica(MemberId(REPLICA), String::new()))
+        });
+        let all = [&voters[..], &[REPLICA]].concat();
+        commit(&mut world, &all);
+        let mut backups = back_up(&mut world, &voters[..1]);
+        commit(&mut world, &all);
+        backups.extend(back_up(&mut world, &voters[1..]));
+        commit(&mut world, &all);
+        backups.iter().for_each(|(member, backup)| world.restore(*member, backup));
+        world.run_for(2 * SECOND);
+        voters.iter().for_each(|&member| world.start(member));
+        world.run_for(10 * SECOND);
+        assert!(matches!(world.status(voters[0]).waiting, Some(Waiting::Replica(_))));
+
+        world.vouch(&voters);
+        commit(&mut world, &voters);
+        world.run_for(SECOND);
+        assert!(world.status(REPLICA).has_forked);
+    }
+}
+
+#[test]
 fn a_replica_that_was_away_keeps_its_commits_and_follows_no_voters_that_have_lost_them() {
     const REPLICA: u64 = 9;
     for (seed, size) in (0..TELLINGS).flat_map(|seed| [1, 3, 5].map(|size| (seed, size))) {
