@@ -10,7 +10,7 @@
 
 **Cause.** Stanzas were ranked and joined by position, and positions repeat once commits have been given up.
 
-**Fix.** A stanza's newest backup has an annotation with its member's timeline and term. A restore and `archive commits` follow the timeline with the highest term. They refuse if a stanza that they would pass over has a commit that is over a second later, which also covers the stanzas of 0.2.0, and an old site that has run on. A target that only an older timeline reaches takes `--stanza`, since it may lie after the histories parted. So do two timelines of which neither has gone on from the other.
+**Fix.** A stanza's newest backup has an annotation with its member's timeline and term. A restore and `archive commits` follow the timeline with the highest term. They refuse if a stanza that they would pass over has a commit that is over a second later, which also covers the stanzas of 0.2.0, [except for a position](restore-to-a-position-takes-an-unnamed-history.md), and an old site that has run on. A target that only an older timeline reaches takes `--stanza`, since it may lie after the histories parted. So do two timelines of which neither has gone on from the other.
 
 **Test.** `operations::archive_ends`: `after_a_vouch_the_abandoned_history_is_not_restored` and `after_a_recovery_an_expelled_members_history_is_not_restored`. `a_restore_does_not_guess_between_two_members_that_were_each_recovered`. The unit tests of `archive/histories.rs`.
 

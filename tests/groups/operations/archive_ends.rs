@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
-use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use interlock_member::archive::Timestamp;
@@ -270,6 +271,53 @@ fn after_a_recovery_an_expelled_members_history_is_not_restored() {
     assert_eq!(backed_up(&group, 1), own);
     assert_newest_history_counts(&repository, &group, since);
     assert_eq!(repository.restore(&group, &["--stanza", &expelled]).bookings().len(), 600);
+}
+
+/// Leaves a stanza as format 10 did, which named no history.
+fn forget_history(repository: &Repository, stanza: &str) {
+    let backups = repository.path().join("backup").join(stanza);
+    let owner = fs::metadata(&backups).unwrap();
+    let labels = fs::read_dir(&backups).unwrap().map(|it| it.unwrap().file_name());
+    for label in labels.filter(|it| it.to_str().unwrap().starts_with(char::is_numeric)) {
+        let mut command = Command::new("pgbackrest");
+        command.uid(owner.uid()).gid(owner.gid());
+        command.args(["annotate", "--annotation=history=", "--log-level-file=off"]);
+        command.args(["--config", &repository.config(), "--stanza", stanza, "--set"]).arg(label);
+        run(command.arg("--lock-path").arg(repository.path().join("locks"))).succeeds();
+    }
+}
+
+#[test]
+fn a_restore_to_a_position_takes_no_history_that_format_10_has_given_up() {
+    let (repository, group) = (Repository::new(), Group::start(3));
+    group.run(SCHEMA);
+    let position = |id| group.synchronized(id).value("SELECT interlock.position()");
+    let expelled = repository.archive(&group, 2, |_| {});
+    group.run(BOOK);
+    group.run(BOOK);
+    let early = position(1);
+    let own = repository.archive(&group, 1, |_| {});
+    group.stop(1);
+    run_ahead(&group, 2);
+    [2, 3].into_iter().for_each(|id| group.kill(id));
+    group.operate(1, &["recover", "--survivors", "1", "--accept-loss"]).succeeds();
+    group.restart(1);
+    group.wait_online(&[1]);
+    assert_eq!(backed_up(&group, 1), own);
+    group.run(LAST_SALE);
+    group.run("DELETE FROM booking");
+    let mistake = position(1);
+    archived(&group, 1);
+    group.stop(1);
+
+    let restore = |at: &str| repository.init(&Machine::bare(), &["--before-position", at]);
+    forget_history(&repository, &expelled);
+    restore(&mistake).fails_with("differ about the commits before that position");
+    restore(&early).fails_with(&format!("give --stanza {expelled}"));
+    forget_history(&repository, &own);
+    restore(&mistake).fails_with("differ about the commits before that position");
+    let named = repository.restore(&group, &["--before-position", &mistake, "--stanza", &own]);
+    assert_eq!(named.bookings(), BTreeSet::from([-1, 1, 2]));
 }
 
 #[test]

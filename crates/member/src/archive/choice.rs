@@ -6,7 +6,7 @@ use std::process::Command;
 
 use interlock_writeset::Position;
 
-use super::histories::{newest_first, require_one_end, require_one_line};
+use super::histories::{Cut, newest_first, require_one_cut, require_one_end, require_one_line};
 use super::pgbackrest::outcome;
 use super::reader::{RestorePlan, WalReader};
 use super::{Archive, PgBackRest, RecordedCommit, RecoveryTarget, StanzaInfo, Timestamp, time_of};
@@ -109,6 +109,13 @@ impl Archive {
             });
             require_agreement(&Vec::from_iter(ends))?;
         }
+        if let RecoveryTarget::Position(_) = target {
+            require_one_cut(&Vec::from_iter(plans.iter().filter_map(cut_of)))?;
+            // One that does not reach the target may have the group's history.
+            if plans.len() < survey.histories[0].len() {
+                survey.require_one_end()?;
+            }
+        }
         plans.sort_by_key(|it| Reverse((it.stop.last_kept.position, it.backup.timestamp.stop)));
         let best = &plans[0];
         let ends = survey.histories[0].iter().filter_map(|it| it.last.as_ref());
@@ -210,9 +217,13 @@ impl<'a> Survey<'a> {
                     Err(error) => reasons += &reason(&reader.stanza.name, &error),
                 }
             }
-            if let (1.., [plan, ..]) = (age, &plans[..]) {
+            // A stanza that names no timeline may date from before the one that it is sorted with.
+            let mut named = history.iter().filter_map(|it| it.reader.stanza.history());
+            let may_be_older = named.any(|it| !it.is_first())
+                && plans.iter().all(|it| it.stanza.history().is_none());
+            if let Some(plan) = plans.first().filter(|_| age > 0 || may_be_older) {
                 return Err(Error::Refused(format!(
-                    "only a history that the group has left reaches that target, and it may have commits \
+                    "only a history that the group may have left reaches that target, with commits \
                      that were given up; to restore it, give --stanza {}",
                     plan.stanza.name
                 )));
@@ -226,6 +237,12 @@ impl<'a> Survey<'a> {
              commits within archive.flush_every. Give no target to restore all that is there."
         )))
     }
+}
+
+fn cut_of(RestorePlan { stanza, stop, .. }: &RestorePlan) -> Option<Cut<'_>> {
+    let timeline = stanza.history().map(|it| it.timeline);
+    let between = [&stop.last_kept, stop.first_omitted.as_ref()?];
+    Some(Cut { stanza: &stanza.name, timeline, between })
 }
 
 fn require_database(pgbackrest: &PgBackRest, plan: &RestorePlan, database: &str) -> Result<()> {

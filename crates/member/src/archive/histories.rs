@@ -36,8 +36,12 @@ impl History {
         while let Some(next) = all.iter().find(|it| adds_to(&line, it)) {
             line.extend(&next.ancestors);
         }
-        let is_first = older.term < TERMS_SKIPPED_AFTER_LOSS;
-        line.contains(&older.timeline) || is_first && self.term >= TERMS_SKIPPED_AFTER_LOSS
+        line.contains(&older.timeline) || older.is_first() && !self.is_first()
+    }
+
+    /// Whether no commits can have been given up on the way to it.
+    pub fn is_first(&self) -> bool {
+        self.term < TERMS_SKIPPED_AFTER_LOSS
     }
 
     /// Adds what its stanza has noted before.
@@ -122,6 +126,43 @@ pub fn require_one_end(histories: &[Vec<(&str, &RecordedCommit)>]) -> Result<()>
     )))
 }
 
+/// Where a stanza puts a target.
+pub struct Cut<'a> {
+    pub stanza: &'a str,
+    pub timeline: Option<Timeline>,
+    /// The last commit that a restore keeps, and the first that it leaves out.
+    pub between: [&'a RecordedCommit; 2],
+}
+
+impl Cut<'_> {
+    /// One commit in common shows that all before it are the same too. Within one timeline a wrong
+    /// clock may hide that, so both commits' contents will do instead.
+    fn agrees_with(&self, other: &Self) -> bool {
+        let pairs = || self.between.into_iter().zip(other.between);
+        let is_alike = |a: &RecordedCommit, b: &RecordedCommit| {
+            (a.position, a.member) == (b.position, b.member)
+        };
+        pairs().any(|(a, b)| is_alike(a, b) && (a.time - b.time).abs() <= SKEW_MICROS_MAX)
+            || self.timeline.is_some_and(|it| Some(it) == other.timeline)
+                && pairs().all(|(a, b)| is_alike(a, b) && a.content == b.content)
+    }
+}
+
+/// Refuses a position that stanzas reach by different commits.
+pub fn require_one_cut(cuts: &[Cut]) -> Result<()> {
+    if cuts.iter().all(|it| it.agrees_with(&cuts[0])) {
+        return Ok(());
+    }
+    let line = |Cut { stanza, between: [kept, _], .. }: &Cut| {
+        format!("\n  {stanza}: has position {} at {}", kept.position, time_of(kept))
+    };
+    Err(Error::Refused(format!(
+        "cannot tell which stanza has the group's history, since they differ about the commits before \
+         that position{}\nName the one that you want with --stanza.",
+        String::from_iter(cuts.iter().map(line))
+    )))
+}
+
 #[cfg(test)]
 mod tests {
     use interlock_replicator::CommitContent;
@@ -171,5 +212,31 @@ mod tests {
         assert!(require_one_end(&[vec![("a", &far), ("b", &late)]]).is_err());
         assert!(require_one_end(&[vec![("b", &late)], vec![("a", &far)]]).is_ok());
         assert!(require_one_end(&[vec![("b", &early)], vec![("a", &far)]]).is_err());
+    }
+
+    #[test]
+    fn a_position_is_refused_if_stanzas_reach_it_by_different_commits() {
+        let agree = |timeline: Option<u128>, sides: [[(i64, &str); 2]; 2]| {
+            let commits = sides.map(|side| {
+                [0, 1].map(|at| RecordedCommit {
+                    position: Position(7 + at as u64),
+                    time: side[at].0 * 1_000_000,
+                    member: MemberId(1),
+                    content: CommitContent::Summary(side[at].1.into()),
+                })
+            });
+            let timeline = timeline.map(Timeline::of_group);
+            let cuts =
+                commits.each_ref().map(|it| Cut { stanza: "", timeline, between: it.each_ref() });
+            require_one_cut(&cuts).is_ok()
+        };
+        let (own, much_later) = ([(10, "a"), (11, "b")], [(60, "a"), (61, "b")]);
+        assert!(agree(None, [own, own]));
+        // They part just at the target.
+        assert!(agree(None, [own, [(10, "a"), (60, "c")]]));
+        assert!(!agree(None, [own, much_later]));
+        // Only a clock is wrong.
+        assert!(agree(Some(1), [own, much_later]));
+        assert!(!agree(Some(1), [own, [(60, "c"), (61, "b")]]));
     }
 }
