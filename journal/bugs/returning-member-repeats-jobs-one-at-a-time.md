@@ -19,3 +19,6 @@
 **Rejected.** To begin every open job: one that crashes PostgreSQL would do so at each start, before its abort is read. To go by the commits that have been read alone: the schedule holds 4,096, which is a seventh of a second at the peak.
 
 **Not covered.** Jobs that followed one another in the log do so here too. The member gains on them by the time that their origins took, and by not being paced.
+
+**Independent attack.** A head start is a trial, which is refused before the disk is full. Its dead rows stayed, and the job was then written again: a member with 520 MB free filled its disk with a load of 244 MB, which 0.2.0 took (`head-start-fills-a-disk.py`).
+A job now gets a head start only if the free room is 32 times the size of all that are running. A member with less does them one at a time, as before. The test is `a_member_that_returns_with_little_room_writes_a_load_only_once`.

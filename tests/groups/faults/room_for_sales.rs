@@ -50,6 +50,28 @@ fn start_backup(group: &Group, id: u64, target: &std::path::Path) -> Child {
 }
 
 #[test]
+fn a_member_that_returns_with_little_room_writes_a_load_only_once() {
+    let group = Group::start_with(3, &[SHORT_WAL, "replication.log_retention=1GB"]);
+    let disk = move_to_a_small_disk(&group, 3);
+    group.run("CREATE TABLE fare (note text); CREATE TABLE sale (id int)");
+    group.assert_identical();
+    group.stop(3);
+    let loader = eventually(|| group.try_session(1));
+    loader.run("BEGIN; INSERT INTO fare SELECT repeat('x', 980) FROM generate_series(1, 50000)");
+    let (commit, seller) = (loader.send("COMMIT"), group.session(2));
+    wait_until("the load has committed", || {
+        seller.run("INSERT INTO sale VALUES (1)");
+        commit.is_answered()
+    });
+    commit.wait().unwrap();
+    disk.leave(230 << 20);
+    group.restart(3);
+    group.assert_identical();
+    let size = |id| group.session(id).number("SELECT pg_relation_size('fare')");
+    assert!(size(3) < size(2) * 11 / 10, "{} against {}", size(3), size(2));
+}
+
+#[test]
 fn a_slot_is_lost_before_it_fills_a_disk_and_one_that_keeps_up_is_not() {
     let group = Group::start_with(3, &["replication.slot_retention=10GB"]);
     let disk = move_to_a_small_disk(&group, 3);

@@ -20,7 +20,7 @@ use super::job_session::{Interruption, JobSession, Spares};
 use super::schedule::Batch;
 use crate::Failure;
 use crate::command::Command;
-use crate::jobs::{Job, JobCommand, JobError, Pieces, Source, Vote};
+use crate::jobs::{Job, JobCommand, JobError, Pieces, Source, Vote, free_bytes};
 use crate::postgres::SqlError;
 use crate::state::Shared;
 
@@ -45,6 +45,12 @@ pub struct WorkerContext {
     pub blockers: Arc<Blockers>,
     pub spares: Spares,
 }
+
+/// A trial is refused with less room than this.
+const HEAD_START_RESERVE_BYTES: u64 = 96 << 20;
+
+/// Allows for a job's rows, indexes and WAL, twice over.
+const HEAD_START_ROOM_FACTOR: u64 = 32;
 
 /// The workers of the jobs that this member has tried, or is trying.
 pub struct Workers {
@@ -82,10 +88,18 @@ impl Workers {
         }
     }
 
-    /// The same without a vote, for a job that the others have tried.
+    /// The same without a vote, for a job that the others have tried. One that is lost leaves its rows behind,
+    /// and is written again at its commit, so the disk must have ample room for all that are running.
     pub fn give_head_start(&mut self, source: &Source) {
-        let start = || Worker::start(self.context.clone(), source.clone(), None);
-        self.running.entry(source.job).or_insert_with(start);
+        if self.running.contains_key(&source.job) {
+            return;
+        }
+        let bytes = source.bytes() + self.running.values().map(|it| it.bytes).sum::<u64>();
+        let needed = HEAD_START_RESERVE_BYTES + bytes * HEAD_START_ROOM_FACTOR;
+        if free_bytes(&self.context.shared.config.socket_dir).is_none_or(|free| free >= needed) {
+            let worker = Worker::start(self.context.clone(), source.clone(), None);
+            self.running.insert(source.job, worker);
+        }
     }
 
     pub fn context(&self) -> Arc<WorkerContext> {
@@ -123,16 +137,18 @@ struct Worker {
     turn: watch::Sender<Option<Batch>>,
     task: JoinHandle<Result<(), Failure>>,
     votes: bool,
+    /// The size of its job in the log.
+    bytes: u64,
 }
 
 impl Worker {
     /// It votes if it has a `spec`.
     fn start(context: Arc<WorkerContext>, source: Source, spec: Option<JobSpec>) -> Self {
         let (turn, ordered) = watch::channel(None);
-        let (votes, spec) = (spec.is_some(), spec.unwrap_or_default());
+        let (votes, spec, bytes) = (spec.is_some(), spec.unwrap_or_default(), source.bytes());
         let run =
             Run { context, source, spec, votes, turn: ordered, allows_earlier_release: false };
-        Self { turn, task: tokio::spawn(run.work()), votes }
+        Self { turn, task: tokio::spawn(run.work()), votes, bytes }
     }
 
     async fn end(&mut self) -> Result<(), Failure> {

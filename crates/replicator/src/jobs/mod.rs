@@ -259,7 +259,8 @@ pub fn coordinate(shared: &Shared) {
     let jobs = shared.jobs.borrow().clone();
     if !jobs.is_empty() && shared.refusal().is_none() {
         let group = GroupView { is_disk_short: is_disk_short(shared), ..shared.group_view() };
-        let log_room_bytes = free_bytes(shared).map(|it| it + shared.peer.log_figures().size_bytes);
+        let log_room_bytes =
+            free_bytes(&shared.config.log_dir).map(|it| it + shared.peer.log_figures().size_bytes);
         let due = shared.coordinator.lock().due(shared.now(), &jobs, &group, log_room_bytes);
         due.into_iter().for_each(|(job, decision)| shared.announce(Command::Job(job, decision)));
     }
@@ -268,12 +269,12 @@ pub fn coordinate(shared: &Shared) {
 /// Whether the log has outgrown its retention by more than the disk has left.
 fn is_disk_short(shared: &Shared) -> bool {
     let excess = shared.log_excess_bytes();
-    excess > 0 && free_bytes(shared).is_some_and(|free| free < excess)
+    excess > 0 && free_bytes(&shared.config.log_dir).is_some_and(|free| free < excess)
 }
 
-/// On the log's volume, if that has a size.
-fn free_bytes(shared: &Shared) -> Option<u64> {
-    let disk = nix::sys::statvfs::statvfs(&shared.config.log_dir).ok()?;
+/// On that directory's volume, if that has a size.
+pub fn free_bytes(dir: &std::path::Path) -> Option<u64> {
+    let disk = nix::sys::statvfs::statvfs(dir).ok()?;
     (disk.blocks() > 0).then(|| disk.blocks_available() * disk.fragment_size())
 }
 

@@ -49,6 +49,11 @@ pub struct Fragments {
 const SHED_BYTES: u64 = 1 << 56;
 
 impl Source {
+    /// Its size in the log.
+    pub fn bytes(&self) -> u64 {
+        self.write_set.len() as u64 + self.fragments.map_or(0, |it| it.bytes)
+    }
+
     /// Whether this member's log does not keep the changes. README.md, "Shedding", has the argument.
     pub fn is_shed(&self) -> bool {
         self.fragments.is_some_and(|it| it.bytes == SHED_BYTES)
