@@ -17,3 +17,6 @@ The check does not wait for the build, which may take hours or never succeed.
 
 **Cost.** The catalog does not tell a build that is under way from one that has failed, or from an index that was [set aside](index-is-set-aside.md). Those are named too, and no longer fail the check.
 A member of 0.2.0 that builds an index is still accused, and a check that it runs shows a newer member's index as `unfinished`, and as a difference.
+
+**Independent attack.** A check on a member of 0.2.0 took the new word for a version of the index, and said that equal members differ (`check-in-a-mixed-group.py`). It is now sent only from format 11 on, so the mend holds once the upgrade is finalized.
+The test is `no_member_of_format_10_is_told_of_an_unfinished_index`.

@@ -18,6 +18,15 @@ pub const ROWS_PREFIX: &str = "table ";
 /// What `schema.sql` gives in place of the digest of an index that a member has yet to make valid.
 pub const UNFINISHED: &str = "unfinished";
 
+/// Members of an earlier format take that word for a version of the index.
+const UNFINISHED_SINCE_FORMAT: u32 = 11;
+
+/// Leaves out what some member of a group in this format would misread.
+pub fn for_format(mut digests: Digests, format: u32) -> Digests {
+    digests.retain(|_, digest| format >= UNFINISHED_SINCE_FORMAT || digest != UNFINISHED);
+    digests
+}
+
 const SCHEMA: &str = include_str!("schema.sql");
 
 /// Rows are digested as text, which must not depend on one member's settings.
@@ -130,5 +139,18 @@ async fn give_way(
     // While the connection is open, the process id is still that backend's.
     if !client.is_closed() {
         end_backend(pid);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_member_of_format_10_is_told_of_an_unfinished_index() {
+        let both = [("index a", "x"), ("index b", UNFINISHED)];
+        let digests = Digests::from(both.map(|(name, digest)| (name.into(), digest.into())));
+        assert_eq!(for_format(digests.clone(), 11), digests);
+        assert_eq!(Vec::from_iter(for_format(digests, 10).into_keys()), ["index a"]);
     }
 }

@@ -155,6 +155,7 @@ async fn prepare(member: &Member, token: u64) -> Result<impl Future<Output = Res
                 }
             }
         }
-        Ok((position, examiner.finish().await.map_err(failed(action))?))
+        let digests = examiner.finish().await.map_err(failed(action))?;
+        Ok((position, digest::for_format(digests, replicator.format())))
     })
 }
