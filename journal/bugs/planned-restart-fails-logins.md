@@ -16,3 +16,6 @@ That covers SIGTERM, a removal, a minor update and stepping aside for a state tr
 **Test.** `operations::haproxy::a_planned_stop_turns_away_no_login_that_comes_through_haproxy`.
 
 **Cost.** Behind the shipped configuration a drain begins three checks later. A balancer that checks only every 2 s or less often is not waited for, and several behind one address count as one.
+
+**Independent attack.** One HAProxy with a second pool on `/ready/read` had its refusals counted together, which cut the notice short (`two-checks-from-one-balancer-cut-the-notice-short.py`). Each path now counts by itself.
+Two balancers that check one path from one address still pass for one. The test is `the_refusals_of_another_pool_do_not_count`.

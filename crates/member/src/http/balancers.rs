@@ -18,9 +18,12 @@ const REFUSALS: u32 = 3;
 /// Further callers are not waited for.
 const CALLERS_MAX: usize = 256;
 
+/// An address, and the path that it checks. One balancer may have a pool for each path.
+type Pool = (IpAddr, &'static str);
+
 #[derive(Default)]
 pub struct Balancers {
-    callers: HashMap<IpAddr, Caller>,
+    callers: HashMap<Pool, Caller>,
 }
 
 #[derive(Default)]
@@ -32,7 +35,7 @@ struct Caller {
 }
 
 impl Balancers {
-    pub fn note_check(&mut self, now: Instant, from: IpAddr, has_passed: bool) {
+    pub fn note_check(&mut self, now: Instant, from: Pool, has_passed: bool) {
         if !has_passed {
             self.callers.entry(from).and_modify(|it| it.refusals = it.refusals.saturating_add(1));
             return;
@@ -68,9 +71,13 @@ fn is_recent(at: Instant, now: Instant) -> bool {
 mod tests {
     use super::*;
 
+    fn pool(address: u32) -> Pool {
+        (IpAddr::V4(address.into()), "/ready")
+    }
+
     fn checked(balancers: &mut Balancers, from: u32, start: Instant, period_ms: u64) -> Instant {
         let times = (0..10).map(|it| start + Duration::from_millis(it * period_ms));
-        let from = IpAddr::V4(from.into());
+        let from = pool(from);
         times.inspect(|&at| balancers.note_check(at, from, true)).max().unwrap()
     }
 
@@ -81,9 +88,17 @@ mod tests {
         let now = checked(&mut balancers, 2, start, 250);
         for from in [1, 1, 1, 1, 2, 2, 3, 2] {
             assert!(balancers.any_unaware(now));
-            balancers.note_check(now, IpAddr::V4(from.into()), false);
+            balancers.note_check(now, pool(from), false);
         }
         assert!(!balancers.any_unaware(now));
+    }
+
+    #[test]
+    fn the_refusals_of_another_pool_do_not_count() {
+        let (mut balancers, start) = (Balancers::default(), Instant::now());
+        let now = checked(&mut balancers, 1, start, 250);
+        (0..REFUSALS).for_each(|_| balancers.note_check(now, (pool(1).0, "/ready/read"), false));
+        assert!(balancers.any_unaware(now));
     }
 
     #[test]
@@ -91,7 +106,7 @@ mod tests {
         let (mut balancers, start) = (Balancers::default(), Instant::now());
         checked(&mut balancers, 1, start, 250);
         let now = checked(&mut balancers, 2, start, 2000);
-        balancers.note_check(now, IpAddr::V4(3.into()), true);
+        balancers.note_check(now, pool(3), true);
         assert!(!balancers.any_unaware(now));
     }
 

@@ -113,14 +113,15 @@ impl Site {
         match (request.method().as_str(), request.uri().path()) {
             // HAProxy checks with OPTIONS unless it is told otherwise.
             ("GET" | "HEAD" | "OPTIONS", "/ready") => {
-                self.readiness(from, |_| member.takes_writes())
+                self.readiness((from, "/ready"), |_| member.takes_writes())
             }
             ("GET" | "HEAD" | "OPTIONS", "/ready/read") => {
-                self.readiness(from, |state| state == State::Online)
+                self.readiness((from, "/ready/read"), |state| state == State::Online)
             }
-            ("GET" | "HEAD" | "OPTIONS", "/ready/replica") => {
-                self.readiness(from, |state| state == State::Online && member.is_replica())
-            }
+            ("GET" | "HEAD" | "OPTIONS", "/ready/replica") => self
+                .readiness((from, "/ready/replica"), |state| {
+                    state == State::Online && member.is_replica()
+                }),
             ("GET" | "HEAD" | "OPTIONS", "/health") => {
                 self.verdict(|state| state != State::Stopped)
             }
@@ -138,7 +139,7 @@ impl Site {
         }
     }
 
-    fn readiness(&self, from: IpAddr, good: impl Fn(State) -> bool) -> Response {
+    fn readiness(&self, from: (IpAddr, &'static str), good: impl Fn(State) -> bool) -> Response {
         let response = self.verdict(good);
         let has_passed = response.status() == StatusCode::OK;
         self.member.balancers.lock().note_check(Instant::now(), from, has_passed);
