@@ -17,7 +17,7 @@
 **Cost.** With locking on, such a migration now gets `40001`, unless it locks the table before it reads it.
 
 **Tried and failed.** With locking on, a query that had only waited for a row's lock counted as a stale copy (`transactions::twins`). The next version took one that locks rows and reads no column for no copy at all.
-An independent test then lost a sale with it: such a query still tells that the table is empty (`locked-look-at-an-empty-table-lets-a-refill-drop-a-sale.py`). It now counts as a copy from its end.
+An independent test then lost a sale with it: such a query still tells that the table is empty (`locked-look-at-an-empty-table-lets-a-refill-drop-a-sale.py`). It now counts as a copy from its end, and one that also writes from its start.
 That misses a row which is inserted while the query runs or waits, as on PostgreSQL. The test is `with_locking_on_no_refill_drops_a_sale_that_came_after_a_query_that_only_locked`.
 
 **Limit.** A program that loops over an empty copy runs no insert. It sends what a job does that looks at a table and empties it, and commits as on PostgreSQL.

@@ -28,6 +28,7 @@ The first mend also failed a pool's reset on a member that was cut off, and took
 
 - A superuser's setting that a `SECURITY DEFINER` function made gave each later query of the session `42501`, since the check asked whether the login could become the role that had made it (`definers-setting-locks-its-session-out.py`).
   Such a setting now travels as lent, and only its lender's right is checked. The right to call the function is not checked again: an `auto` or `local` call goes by its member's rights, as a read does.
+  The lender is noted at each call of `set_config`. To note it as the expression starts missed a helper that the caller had already used (`shared-helper-locks-a-definers-session-out.py`).
   The test is `a_session_keeps_a_setting_that_a_definers_function_has_lent_it`.
 - In the default mode, a sale that took its role by `set_config` in a function failed its `COMMIT` at any dropped role (`unrelated-role-change-fails-a-default-commit.py`). The next statement's barrier now vouches for the role, which costs no round trip.
   A role that is used before any barrier still claims its rights. The test is `a_role_that_a_function_has_taken_fails_no_commit_once_a_barrier_has_vouched_for_it`.

@@ -209,8 +209,13 @@ fn with_locking_on_no_refill_drops_a_sale_that_came_after_a_query_that_only_lock
     let group = Group::in_mode(Mode::Default, 2);
     set_locking(&group, "on");
     let admin = group.session(2);
-    admin.run(KEYED);
-    for look in ["SELECT 1 FROM quota FOR UPDATE", "SELECT FROM quota FOR KEY SHARE"] {
+    admin.run(&format!("{KEYED}; CREATE TABLE log (n int)"));
+    for look in [
+        "SELECT 1 FROM quota FOR UPDATE",
+        "SELECT FROM quota FOR KEY SHARE",
+        "INSERT INTO log SELECT count(*) FROM (SELECT FROM quota FOR UPDATE) it",
+        "WITH logged AS (INSERT INTO log VALUES (0)) SELECT FROM quota FOR UPDATE",
+    ] {
         admin.run("TRUNCATE quota");
         assert!(admin.run(&format!("BEGIN; {look}")).is_empty());
         group.run("INSERT INTO quota (sold) VALUES (1)");

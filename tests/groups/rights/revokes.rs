@@ -266,14 +266,18 @@ fn a_role_that_a_function_has_taken_fails_no_commit_once_a_barrier_has_vouched_f
 fn a_session_keeps_a_setting_that_a_definers_function_has_lent_it() {
     let group = Group::start(3);
     let cast = format!(
-        "{CAST}; CREATE FUNCTION lend() RETURNS void SECURITY DEFINER LANGUAGE plpgsql
-             AS $$BEGIN PERFORM set_config('log_temp_files', '7', false); SET log_lock_waits = on; END$$"
+        "{CAST}; CREATE FUNCTION put(name text) RETURNS text LANGUAGE plpgsql
+             AS $$BEGIN RETURN set_config(name, '7', false); END$$;
+         CREATE FUNCTION lend() RETURNS void SECURITY DEFINER LANGUAGE plpgsql
+             AS $$BEGIN PERFORM put('log_temp_files'); END$$;
+         CREATE FUNCTION lend_by_set() RETURNS void SECURITY DEFINER LANGUAGE sql AS 'SET log_lock_waits = on'"
     );
     group.superuser(1).run(&cast.replace('#', "0"));
     for (row, (mode, _)) in MODES.iter().enumerate() {
         let clerk = log_in(&group, "clerk_0", "");
         clerk.run(&format!("SELECT; {mode}"));
-        clerk.run("SELECT lend()");
+        clerk.run(["SELECT lend()", "SELECT put('app.tenant'); SELECT lend()"][row % 2]);
+        clerk.run("SELECT lend_by_set()");
         clerk.run(&format!("INSERT INTO open_0 VALUES ({row})"));
         assert_eq!(clerk.value("SHOW log_temp_files"), "7kB", "{mode}");
     }

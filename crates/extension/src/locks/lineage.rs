@@ -49,7 +49,9 @@ pub fn note_plan(plan: &pg_sys::PlannedStmt) {
     if isolation::second_writer_commits() {
         let entries = || tree::all::<pg_sys::RangeTblEntry>(plan.rtable);
         let only_locks = |entry: &&pg_sys::RangeTblEntry| {
-            entry.rellockmode == pg_sys::RowShareLock as i32
+            plan.commandType == pg_sys::CmdType::CMD_SELECT
+                && !plan.hasModifyingCTE
+                && entry.rellockmode == pg_sys::RowShareLock as i32
                 && compat::has_rights_check(entry)
                 && compat::selected_columns(plan, entry).is_null()
         };

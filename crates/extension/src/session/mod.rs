@@ -99,6 +99,7 @@ pub fn define() {
     identity::define();
     local_ids::install();
     pins::watch_seed();
+    privileged::watch_set_config();
     temporary::allow_any_buffer_count();
     timeout::leave_idle_sessions_to_gateway();
     settings::remember_configuration();

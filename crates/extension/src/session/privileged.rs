@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::ffi::{CStr, CString};
 
 use pgrx::PgSqlErrorCode::ERRCODE_INSUFFICIENT_PRIVILEGE;
+use pgrx::pg_guard;
 use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::pg_sys::{self, Oid, VariableSetKind};
 
@@ -40,10 +41,27 @@ static HAS_CHECKED: PerTransaction<bool> = PerTransaction::new(false);
 /// The owners of the `SECURITY DEFINER` functions that may have made one.
 static LENDERS: PerTransaction<Vec<Oid>> = PerTransaction::cleared_by(Vec::new(), Vec::clear);
 
-fn may_set_unsynchronized() {
+/// [`before_function`] hears of a call only once for each expression, which may serve several roles.
+pub fn watch_set_config() {
+    #[pg_guard]
+    unsafe extern "C-unwind" fn set_config(call: pg_sys::FunctionCallInfo) -> pg_sys::Datum {
+        note_lender();
+        // SAFETY: PostgreSQL made the call record.
+        unsafe { pg_sys::set_config_by_name(call) }
+    }
+    // SAFETY: the wrapper takes and returns the same as its function.
+    if let Err(error) = unsafe { compat::replace_builtin(pg_sys::F_SET_CONFIG, set_config) } {
+        pgrx::error!("could not intercept set_config: {error}");
+    }
+}
+
+fn note_lender() {
     // SAFETY: these only read globals.
     let lender = unsafe { pg_sys::InLocalUserIdChange().then(|| pg_sys::GetUserId()) };
     LENDERS.with(|all| all.extend(lender.filter(|it| !all.contains(it))));
+}
+
+fn may_set_unsynchronized() {
     if VOUCHED.with(|it| it.is_none()) {
         VOUCHED.set(Some(Vouched {
             lasting: Settings::read(),
@@ -112,6 +130,7 @@ pub fn around_set(set: &pg_sys::VariableSetStmt, run: impl FnOnce()) {
     if is_local() {
         rights::note_unsynchronized_use();
         may_set_unsynchronized();
+        note_lender();
         return run();
     }
     patience::synchronize_catalogs();
