@@ -19,6 +19,7 @@ import (
 	"database/sql/driver"
 	"io"
 	"net"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -71,10 +72,21 @@ func (c *connection) hasEnded() (hasEnded bool) {
 		_ = socket.Control(func(descriptor uintptr) {
 			// Go's sockets do not block.
 			count, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
-			hasEnded = count == 0 && err == nil
+			hasEnded = count == 0 && err == nil || count > 0 && isClosedByPeer(int(descriptor))
 		})
 	}
 	return hasEnded
+}
+
+// isClosedByPeer sees the end of the stream behind an unread message, such as that of a planned stop. Only Linux tells.
+func isClosedByPeer(descriptor int) bool {
+	const tcpInfo, established = 11, 1
+	if runtime.GOOS != "linux" {
+		return false
+	}
+	// The first byte of that structure is the state.
+	info, err := syscall.GetsockoptInet4Addr(descriptor, syscall.IPPROTO_TCP, tcpInfo)
+	return err == nil && info[0] != established
 }
 
 func (c *connection) failure(operation string) error {

@@ -18,3 +18,6 @@ A load balancer need not pass a reset on. For that, `examples/pqguard` reports t
 
 **Cost.** Two system calls for each session. Answers that a killed member had written, and not yet sent, are dropped, so their client must ask for the outcome.
 Without TLS, `pqguard` also reports an error after `57P01`, where a second try would have been safe. `make test` needs Go.
+
+**Independent attack.** After a planned stop, the guard failed the next statement of each idle connection, since the unread `57P01` hid the end of the stream (`pqguard-fails-every-idle-connection-after-a-planned-stop.py`).
+On Linux it now asks for the socket's state. The test is `the_guard_of_lib_pq_replaces_an_idle_connection_after_a_planned_stop`.

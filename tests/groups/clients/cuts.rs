@@ -214,11 +214,9 @@ fn postgres_js() {
     }
 }
 
-#[test]
-fn lib_pq_with_its_guard() {
-    let (group, program) =
-        (box_office(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
-    let program = program.path().join("sell");
+/// Compiles a program in Go into a directory of its own, as `sell`.
+fn build_with_go(source: &str) -> tempfile::TempDir {
+    let place = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let mut go = Command::new("go");
     go.envs([
         ("GO111MODULE", "off"),
@@ -228,7 +226,32 @@ fn lib_pq_with_its_guard() {
     ])
     .env("GOCACHE", concat!(env!("CARGO_TARGET_TMPDIR"), "/go"))
     .current_dir(repository("tests/applications/cuts"));
-    run(go.args(["build", "-o"]).arg(&program).arg("with_lib_pq.go")).succeeds();
+    run(go.args(["build", "-o"]).arg(place.path().join("sell")).arg(source)).succeeds();
+    place
+}
+
+#[test]
+fn lib_pq_with_its_guard() {
+    let (group, place) = (box_office(), build_with_go("with_lib_pq.go"));
+    let program = place.path().join("sell");
     assert_eq!(faults(&group, Command::new(&program).arg("postgres")), ["doubled"]);
     assert_eq!(faults(&group, Command::new(&program).arg("pqguard")), NONE);
+}
+
+#[test]
+fn the_guard_of_lib_pq_replaces_an_idle_connection_after_a_planned_stop() {
+    let (group, place) = (box_office(), build_with_go("idle_lib_pq.go"));
+    let mut program = Command::new(place.path().join("sell"));
+    program.arg(group.url(1)).env("PGSSLMODE", "disable");
+    let mut program =
+        Running(program.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
+    let mut answers = BufReader::new(program.0.stdout.take().unwrap()).lines();
+    for sale in 1..=2 {
+        writeln!(program.0.stdin.as_ref().unwrap(), "{sale}").unwrap();
+        assert_eq!(answers.next().unwrap().unwrap(), "<nil>");
+        group.stop(1);
+        group.restart(1);
+        group.wait_online(&[1]);
+    }
+    assert_eq!(group.run("SELECT sale FROM booking ORDER BY 1"), ["1", "2"]);
 }
