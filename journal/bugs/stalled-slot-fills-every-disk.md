@@ -18,3 +18,6 @@ It never falls under 32 MB, so a disk that something else has filled costs no sl
 **Cost.** One voter that is short of room, even for a few seconds, costs a consumer its slot if that is over 32 MB behind, and further than that voter has to spare.
 
 **Not covered.** The feed's table gives its room back to the file system only once the last slot is dropped. Until then it uses that room again.
+
+**Independent attack.** The feed's table keeps its largest size while there is a slot, and those empty pages count as used. So after one backlog of 290 MB on a small disk, a slot was lost at 250 MB, which 0.2.0 kept (`slot-is-lost-in-its-own-room.py`).
+That is a cost of this fix. To count the whole table as room would let it fill the disk while a long transaction keeps vacuum away. Left to try: count only the pages that the free space map has.
