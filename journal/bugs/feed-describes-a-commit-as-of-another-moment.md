@@ -36,4 +36,5 @@
 **An independent attack** found that the first form of 4, which used one key for all tables, failed `COMMIT`s on tables that nobody published. It also took a row that moved between partitions for a delete. And a publication that was made again stopped its consumer at a change to any table; now only one of its own tables does. All three are mended.
 
 **A second attack** moved a partitioned table into a published schema beside a load into its partition, which then reached neither the copy nor the stream (`load-into-a-partition-misses-its-subscriber.py`). 0.2.0 had passed, since a new slot waited for every job.
-Such a statement locks no partition. While there is a slot, it now claims `PUBLICATIONS`, as do a new name of such a table and of a schema, and so waits for open large commits. The test is `a_job_in_a_partition_takes_turns_with_a_new_name_of_its_root`.
+Such a statement locks no partition. While there is a slot, it now takes turns with the large commits that write its partitions, as does a new name of the table or of its schema.
+The first form claimed `PUBLICATIONS`, and so waited for any large commit, with its other tables locked (`rename-waits-for-an-unrelated-load.py`). The test is `a_job_in_a_partition_takes_turns_with_a_new_name_of_its_root`.

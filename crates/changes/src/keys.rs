@@ -80,6 +80,11 @@ pub fn unidentified(table: Key) -> Key {
     within(table, b"unidentified")
 }
 
+/// Shared by a job whose writes to this table's partitions the feed records; exclusive for a new name or schema of it.
+pub fn described(table: Key) -> Key {
+    within(table, b"described")
+}
+
 /// Exclusive for `LOCK TABLE` in `SHARE UPDATE EXCLUSIVE` mode, which lets writers pass, and for stronger locks.
 pub fn maintenance(table: Key) -> Key {
     within(table, b"maintenance")

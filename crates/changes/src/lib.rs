@@ -140,6 +140,7 @@ mod format_tests {
             ("all_slots", keys::all_slots()),
             ("PUBLICATIONS", keys::PUBLICATIONS),
             ("unidentified", keys::unidentified(table)),
+            ("described", keys::described(table)),
         ];
         interlock_golden::values("keys", keys.map(|(name, key)| (name, key.bits().to_be_bytes())));
     }

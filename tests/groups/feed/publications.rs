@@ -93,7 +93,7 @@ fn a_job_in_a_partition_takes_turns_with_a_new_name_of_its_root() {
     root.run(
         "CREATE TABLE staging (); GRANT SELECT ON staging TO PUBLIC; CREATE SCHEMA open;
          CREATE TABLE seat (id int PRIMARY KEY) PARTITION BY RANGE (id);
-         CREATE TABLE part PARTITION OF seat DEFAULT;
+         CREATE TABLE part PARTITION OF seat DEFAULT; CREATE TABLE day_0 (id int) PARTITION BY RANGE (id);
          CREATE PUBLICATION seats FOR TABLES IN SCHEMA open WITH (publish_via_partition_root)",
     );
     let changes = [
@@ -108,6 +108,7 @@ fn a_job_in_a_partition_takes_turns_with_a_new_name_of_its_root() {
             "ALTER TABLE staging ADD more_{id} int; INSERT INTO part VALUES ({id})"
         ));
         wait_until("the job is open", || !watcher.run("TABLE interlock.jobs").is_empty());
+        root.run(&format!("ALTER TABLE day_{} RENAME TO day_{id}", id - 1));
         let turned_away = || group.status(1).replication.unwrap().tally.fenced;
         let before = turned_away();
         let changing = root.send(change);

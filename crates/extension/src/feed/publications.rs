@@ -16,29 +16,37 @@ const CATALOG: Oid = Oid::from_u32(6104);
 
 /// A statement may add tables to a publication or take them out, and leave its own row alone.
 pub fn before_statement(tree: Tree) {
-    if tree.tag() == pg_sys::NodeTag::T_AlterPublicationStmt
-        || is_client()
-            && !databases::is_maintenance()
-            && renames_unlocked_tables(tree)
-            && slot_table::needs_commits()
-    {
+    if tree.tag() == pg_sys::NodeTag::T_AlterPublicationStmt {
         claim();
+    } else if is_client() && !databases::is_maintenance() {
+        for name in
+            renamed_roots(tree).iter().filter(|_| slot_table::needs_commits()).map(Class::name)
+        {
+            let claim = Claim::exclusive(keys::described(name.key()));
+            transaction::claim_from(Position::FUTURE_RESERVED, claim, &name.relation);
+        }
     }
 }
 
-/// Whether a statement changes the name under which tables are published, or the schema by which, without locking those.
-fn renames_unlocked_tables(tree: Tree) -> bool {
+/// The partitioned tables that a statement gives another name or schema. It locks none of their partitions.
+fn renamed_roots(tree: Tree) -> Vec<Class> {
     use pg_sys::ObjectType::{OBJECT_INDEX, OBJECT_SCHEMA, OBJECT_TABLE};
-    let moved = tree.get::<pg_sys::AlterObjectSchemaStmt>().map(|it| it.objectType);
-    match moved.or(tree.get::<pg_sys::RenameStmt>().map(|it| it.renameType)) {
-        Some(OBJECT_SCHEMA) => true,
-        // `ALTER INDEX` renames a table too.
-        Some(OBJECT_TABLE | OBJECT_INDEX) => {
-            let mut targets = Targets::of(tree).relations.into_iter().filter_map(Class::of);
-            targets.any(|it| it.is(pg_sys::RELKIND_PARTITIONED_TABLE) && !it.is_temporary())
+    let (moved, renamed) =
+        (tree.get::<pg_sys::AlterObjectSchemaStmt>(), tree.get::<pg_sys::RenameStmt>());
+    let tables = match (moved.map(|it| it.objectType).or(renamed.map(|it| it.renameType)), renamed)
+    {
+        (Some(OBJECT_SCHEMA), Some(rename)) => {
+            // SAFETY: the statement names its schema.
+            let schema = unsafe { pg_sys::get_namespace_oid(rename.subname, true) };
+            let sql = c"SELECT oid FROM pg_class WHERE relnamespace = $1[1] AND relkind = 'p'";
+            catalog::query_oids(sql, &[schema])
         }
-        _ => false,
-    }
+        // `ALTER INDEX` renames a table too.
+        (Some(OBJECT_TABLE | OBJECT_INDEX), _) => Targets::of(tree).relations,
+        _ => return Vec::new(),
+    };
+    let is_root = |it: &Class| it.is(pg_sys::RELKIND_PARTITIONED_TABLE) && !it.is_temporary();
+    tables.into_iter().filter_map(Class::of).filter(is_root).collect()
 }
 
 /// Is told of each object that is made, altered or dropped.

@@ -9,7 +9,8 @@ use interlock_writeset::{Claim, HeldLocks, JobSpec, Position, WriteSet, codec};
 use super::{KEPT_BYTES_MAX, Transaction, abandoned, rights, with};
 use crate::capture::{reads, serializable};
 use crate::data::position;
-use crate::pg::isolation;
+use crate::pg::catalog::Class;
+use crate::pg::{compat, isolation};
 
 /// An encoded write set, with what the gateway needs to explain a conflict.
 pub struct Sealed {
@@ -52,6 +53,10 @@ pub fn seal(
     if job.is_some() && with(|it| it.order.changes > 0) {
         let claim = Claim::shared(keys::PUBLICATIONS);
         super::claim_from(Position::FUTURE_RESERVED, claim, "pg_publication");
+        for name in ancestors_of_written().iter().map(Class::name) {
+            let claim = Claim::shared(keys::described(name.key()));
+            super::claim_from(Position::FUTURE_RESERVED, claim, &name.relation);
+        }
     }
     if let Some((since, claims)) = rights::claims(snapshot) {
         claims.into_iter().for_each(|it| super::claim_from(since, it, rights::BLAMED_TABLE));
@@ -103,4 +108,20 @@ pub fn seal(
     });
     abandoned::before_hand_off(with(|it| it.claims.len() + it.late_claims.len()));
     sealed
+}
+
+/// The partitioned tables above those that the transaction has written.
+fn ancestors_of_written() -> Vec<Class> {
+    let (mut unvisited, mut found) = (Vec::new(), Vec::<Class>::new());
+    compat::written_tables(|table, _| unvisited.push(table));
+    while let Some(table) = unvisited.pop() {
+        for parent in compat::parents_of(table).into_iter().filter_map(Class::of) {
+            let is_new = found.iter().all(|it| it.0.oid != parent.0.oid);
+            if is_new && parent.is(pgrx::pg_sys::RELKIND_PARTITIONED_TABLE) {
+                unvisited.push(parent.0.oid);
+                found.push(parent);
+            }
+        }
+    }
+    found
 }
