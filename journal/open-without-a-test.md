@@ -6,19 +6,27 @@ and the fixes named here come of reading. The README's [known issues](../README.
 
 ## Doubled or lost
 
+- **A restore to a position can take a history that 0.2.0 gave up,** if no stanza is annotated, and the survivor's begins after the target and has passed the other's end. Nothing then shows that they part.
+- **A replica that first meets voters that went back after their log was trimmed still copies their data.** It has nothing left to compare.
+- **A function can write to a catalog within a schema change, and the write is confirmed and lost,** if it is in C, or its expression was started before (`open-cursor-hides-a-catalog-write-in-ddl`). The refusal goes by name, as an expression starts. Wrap those functions instead.
 - **An old member that is rescued without all its voters is never expelled again** (`rescued-member-sells-beside-the-new-site`). Its forced recovery gives it as many as the new site has, so both sell once they meet.
 
 ## Wrong answers
 
+- **`recover` among members of 0.2.0 and later ones can skip no values of sequences,** if its order is given only on one of 0.2.0, or a connection breaks between the order and the vote.
 - **From 17 on, `inactive_since` and the other new columns of `pg_replication_slots` are null** (K320, `alert-on-inactive-slots-never-fires-on-17`). `list_slots` fills only those of 15.
 
 ## Outages
 
+- **A replica that gets a minor update before the voters copies the database after each schema change** (`updated-replica-stops-schema-changes-and-copies-for-ever`), until they are updated.
+- **A read error of over ten seconds in PostgreSQL's files, on all members at their start, passes for a bad block,** and one must be restarted. A member that finds no donor should look again.
 - **With any slot, 25 small rows of an unpublished table stop all sales for 15 s** (`feed-prints-unpublished-rows-and-stops-all-sales`). Their JSON has numbers like `1e131000`, and every applier prints them as 3 GB of text
   (`RowRecorder::record`). Record the stored bytes, and let the reader print them.
 
 ## Needless errors
 
+- **`move-in` from another group gets `40001` if a table is truncated during the copy** (`move-from-a-group-stops-at-a-truncation`). A group shows no truncated table to an older snapshot. Lock all tables as the snapshot is taken.
+- **A renewal cannot drop the last alias** (`last-alias-cannot-be-dropped`), since `certificate issue` without `--alias` inherits them all.
 - **On 18, a rival fails a `COMMIT` under a key `WITHOUT OVERLAPS`** (K339, `temporal-key-fails-a-commit`). An optimistic delete claims no old value of such a key, and so passes the buyer's lock.
 - **A row's holder that needs a backend gets `40001` after 6 s, if its own waiters fill the pool** (K270). [That deadline](bugs/holder-queues-behind-its-waiters.md) mended a hang. An edge for the pool in the search for deadlocks is left to try.
 - **Whole rows that outlast the commit of their transaction's `ADD COLUMN` get `22P07`,** as in a temporary table or a held cursor (K340, `rows-that-outlast-a-new-column-cannot-be-read`).

@@ -22,3 +22,6 @@
 Zeros would not do: they pass for the end of the WAL, or for a new page. It costs a copy of the pages that differ. The tests are `a_member_fetches_the_database_if_its_wal_has_a_bad_block_after_a_crash` and its twin for a table.
 
 **Independent attack,** by reading: the log's small files have no checksums, so only segments are read this way now. The script could not finish here, since ext4 turned read-only at its ninth failure.
+
+**Independent attack.** A read error of 1.5 s on all members passed for a bad block, and kept a group down that 0.2.0 brought back (`passing-read-error-condemns-the-database.py`). A read is now tried ten times, a second apart.
+After a longer spell on all members, one must still be restarted. The test is `a_read_that_fails_a_few_times_shows_no_bad_block`.
