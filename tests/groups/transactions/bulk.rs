@@ -362,6 +362,11 @@ fn a_request_that_skips_waits_for_a_bulk_statement_without_its_row() {
             clerk.run(&format!("BEGIN; DELETE FROM seat WHERE id <= {BULK}"));
             worker.number(all_rows) > 0
         });
+        let locked = "SELECT id FROM seat WHERE id = 1 FOR UPDATE SKIP LOCKED";
+        assert!(
+            worker.run(locked).is_empty(),
+            "a row that the clerk has is skipped without a wait"
+        );
         let last = format!("SELECT id FROM seat WHERE id = {} FOR UPDATE {clause}", 2 * BULK);
         let poll = blocked(&group, &worker, &last);
         clerk.run("DELETE FROM seat");

@@ -64,19 +64,44 @@ impl TwinSearch {
         tid: ItemPointerData,
         strength: Strength,
     ) -> Option<Self> {
+        // SAFETY: as the caller promises.
+        unsafe {
+            let (table, mark) = (Table::of(relation), held::mark());
+            let search = Self::ask(relation, tid, strength, mark, false)?;
+            let share_table =
+                |may_wait| held::acquire(table.key, &mut vec![some_rows(&table)], may_wait);
+            if search.number.is_none()
+                || strength == Strength::KeyShare
+                || share_table(false) != held::Outcome::Refused
+            {
+                return Some(search);
+            }
+            // Whoever has all rows may yet ask for that number, and may change the rows that were met.
+            held::release_since(mark);
+            share_table(true);
+            Self::ask(relation, tid, strength, mark, true)
+        }
+    }
+
+    /// Like [`Self::begin`], without the lock on the table. If it gets no number, it gives back all since `mark`.
+    ///
+    /// # Safety
+    /// As for [`Self::begin`].
+    unsafe fn ask(
+        relation: Relation,
+        tid: ItemPointerData,
+        strength: Strength,
+        mark: held::Mark,
+        has_waited: bool,
+    ) -> Option<Self> {
         // SAFETY: as the caller promises. The query's snapshot keeps all the rows that it has met.
         let (set, is_gone) = unsafe { (set_of(relation, tid)?, |tid| is_outdated(relation, tid)) };
         if twins::is_numbered(set, place_of(tid)) || is_gone(tid) && !is_snapshot_fresh() {
             return None;
         }
         let query = running::query();
-        let mark = held::mark();
         // SAFETY: as the caller promises.
         let table = unsafe { Table::of(relation) };
-        // It must not wait for this with a number in hand, which whoever has all rows may yet ask for.
-        if strength > Strength::KeyShare {
-            held::acquire(table.key, &mut vec![some_rows(&table)], true);
-        }
         let mut rows = SKIPPED.with(|skipped| skipped.remove(&(query, set))).unwrap_or_default();
         // A join or a rescan meets a row again. Only rows that came before it may stand in for it.
         let met = rows.iter().position(|&row| place_of(row) == place_of(tid));
@@ -94,7 +119,7 @@ impl TwinSearch {
             skipped.insert((query, set), rows);
         });
         // The lower numbers were held when earlier rows asked, which may have been for a row that is gone.
-        let requests = if gone > 0 { usize::MAX } else { 1 };
+        let requests = if gone > 0 || has_waited { usize::MAX } else { 1 };
         let first_free = |mode| {
             let lock = |&number: &usize| Lock { key: keys::twin(set, number), mode };
             numbers.rchunks(LOCKS_PER_REQUEST_MAX).take(requests).find_map(|numbers| {
