@@ -20,6 +20,8 @@ and the fixes named here come of reading. The README's [known issues](../README.
 
 - **A replica that gets a minor update before the voters copies the database after each schema change** (`updated-replica-stops-schema-changes-and-copies-for-ever`), until they are updated.
 - **A read error of over ten seconds in PostgreSQL's files, on all members at their start, passes for a bad block,** and one must be restarted. A member that finds no donor should look again.
+- **A migration beside `REINDEX CONCURRENTLY` can stall sales for 10 s** (`migration-beside-a-reindex-stalls-sales-one-victim-at-a-time`, with 80 buyers). The rebuild waits for the buyers in turn, so a search for deadlocks ends only one's wait.
+  It needs an edge to each. And by reading, the lock's tries can close the table for as long as one index's rebuild takes. [A longer survey](bugs/migration-beside-a-reindex-stops-sales.md) made the first worse.
 - **With any slot, 25 small rows of an unpublished table stop all sales for 15 s** (`feed-prints-unpublished-rows-and-stops-all-sales`). Their JSON has numbers like `1e131000`, and every applier prints them as 3 GB of text
   (`RowRecorder::record`). Record the stored bytes, and let the reader print them.
 

@@ -201,9 +201,9 @@ fn a_lock_on_all_rows_lets_in_the_mode_that_it_passes() {
     group.assert_identical();
 }
 
-/// Each try that closed the table on the rebuild would keep it closed for twice as long.
+/// While the table is open, each of the rebuild's transactions can wait for newcomers who wait for the migration.
 #[test]
-fn a_lock_waits_with_its_table_open_through_all_transactions_of_a_concurrent_reindex() {
+fn a_survey_waits_for_only_one_transaction_of_a_concurrent_reindex() {
     let group = start();
     let (operator, observer) = (group.synchronized(1), group.superuser(1));
     let await_rebuild_behind = |session: &Session| {
@@ -225,9 +225,8 @@ fn a_lock_waits_with_its_table_open_through_all_transactions_of_a_concurrent_rei
     let reader = begun(&group, 1, "SAVEPOINT in_a_backend; TABLE train");
     writer.run("ROLLBACK");
     await_rebuild_behind(&reader);
-    // For this, each deputy looks at the users of all its tables.
-    group.synchronized(2).run("BEGIN; LOCK sale; COMMIT");
-    assert_eq!((survey.len(), wait()), (1, survey));
+    assert_eq!(survey.len(), 1);
+    wait_until("the first survey has ended", || wait() != survey);
     reader.run("COMMIT");
     lock.wait().unwrap();
     migration.run("COMMIT");

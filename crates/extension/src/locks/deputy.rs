@@ -167,9 +167,9 @@ impl Duty {
     ) -> &BTreeSet<LocalTransaction> {
         let found: BTreeSet<_> = holds.iter().copied().map(transaction_of).collect();
         let first_look = *self.first_look.get_or_insert_with(now);
-        let is_lasting = |lock: &LockInstanceData| {
-            let held = (1..=pg_sys::ShareUpdateExclusiveLock)
-                .filter(|mode| lock.holdMask & (1 << mode) != 0);
+        let is_kept_by_lane = |lock: &LockInstanceData| {
+            let held =
+                (1..=pg_sys::RowExclusiveLock).filter(|mode| lock.holdMask & (1 << mode) != 0);
             let (table, process) = (lock.locktag.locktag_field2.into(), process_of(lock.pid));
             // SAFETY: it looks two modes up in a table.
             held.filter(|&mode| unsafe {
@@ -179,13 +179,14 @@ impl Duty {
                 process.is_some_and(|it| lasting::is_kept_from(it, (table, mode), first_look))
             })
         };
-        let keepers: Vec<_> = holds.iter().filter(|it| is_lasting(it)).map(|it| it.pid).collect();
+        let lanes: Vec<_> =
+            holds.iter().filter(|it| is_kept_by_lane(it)).map(|it| it.pid).collect();
         let users = self.users.get_or_insert_with(|| found.clone());
-        // Whoever gets into a closed table has been a user all along, in a lane or an earlier transaction.
+        // Whoever gets into a closed table has been a user all along, in a lane.
         if !self.is_survey && !users.is_empty() {
             users.extend(found.iter().filter(|it| is_clients(it.pid) && !is_guest(it.pid)));
         }
-        users.retain(|it| found.contains(it) || self.is_survey && keepers.contains(&it.pid));
+        users.retain(|it| found.contains(it) || self.is_survey && lanes.contains(&it.pid));
         users
     }
 

@@ -1,7 +1,7 @@
-//! Tells the deputy since when a lane, or a `REINDEX CONCURRENTLY`, has had each of its tables.
+//! Tells the deputy since when a lane has had each of its tables.
 //!
-//! Their locks outlast PostgreSQL's transactions, by which the deputy knows any other user. On a busy
-//! table a lane's never end, so a survey must know when the transactions that it found there have gone.
+//! A lane's locks outlast PostgreSQL's transactions, by which the deputy knows any other user. On a busy
+//! table they never end, so a survey must know when the transactions that it found there have gone.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use pgrx::pg_sys::{self, Oid, PGPROC};
 use rustc_hash::FxHashMap;
 
-use crate::pg::backend::{Local, now};
+use crate::pg::backend::Local;
 use crate::pg::shared_memory::attach_zeroed;
 
 /// A lane with more locks than this counts as having had the others since the oldest of them.
@@ -82,28 +82,6 @@ pub fn publish(locks: impl Iterator<Item = ((Oid, u32), Duration)>) {
         slot.lock.store(lock, SeqCst);
     }
     holds.others_since.store(oldest_first.next().map_or(0, |it| it.0), SeqCst);
-}
-
-/// A statement that keeps a lock across its commits, until this is dropped.
-pub struct Statement {
-    began: Duration,
-}
-
-impl Statement {
-    pub fn begin() -> Self {
-        Self { began: now() }
-    }
-
-    /// It is about to take this lock, in place of its last.
-    pub fn keeps(&self, lock: (Oid, u32)) {
-        publish([(lock, self.began)].into_iter());
-    }
-}
-
-impl Drop for Statement {
-    fn drop(&mut self) {
-        publish(std::iter::empty());
-    }
 }
 
 /// Whether that process has kept this lock for a transaction that had begun by `time`.

@@ -7,7 +7,6 @@ use pgrx::pg_sys::{self, ObjectType, Oid, ReindexObjectType, SysCacheIdentifier}
 
 use super::steps;
 use crate::data::table::stage::{self, Stage};
-use crate::locks::lasting;
 use crate::pg::catalog::{self, Class, null, resolve};
 use crate::pg::compat;
 use crate::pg::tree::{Tree, c_text, word};
@@ -101,18 +100,11 @@ fn indexes_of(mut tables: Vec<Oid>) -> Vec<Oid> {
     indexes
 }
 
-/// A table lock waits for all of a table's indexes with that table open, and not only for one transaction.
-pub fn rebuild_all(indexes: Vec<Oid>) {
-    let statement = lasting::Statement::begin();
-    indexes.into_iter().for_each(|index| rebuild(index, &statement));
-}
-
 /// Rebuilds one index, in several transactions. After an error the worker drops the spare.
-fn rebuild(index: Oid, statement: &lasting::Statement) {
+pub fn rebuild(index: Oid) {
     index::start_afresh();
     let table = catalog::table_of(index);
     let mode = pg_sys::ShareUpdateExclusiveLock as _;
-    statement.keeps((table, pg_sys::ShareUpdateExclusiveLock));
     // SAFETY: any OID may be locked. An abort releases the lock too.
     unsafe {
         let mut lock = pg_sys::LockRelId { relId: table, dbId: pg_sys::MyDatabaseId };

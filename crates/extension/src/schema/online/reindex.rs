@@ -37,7 +37,7 @@ pub fn run(utility: &Utility) {
         let command = c"REINDEX CONCURRENTLY".as_ptr();
         // SAFETY: it only raises an error or returns.
         unsafe { pg_sys::PreventInTransactionBlock(utility.is_top_level(), command) };
-        write_set::excused(|| rebuild::rebuild_all(indexes));
+        write_set::excused(|| indexes.into_iter().for_each(rebuild::rebuild));
     } else {
         let utility = &utility.with_own_tree();
         if is_concurrent {
