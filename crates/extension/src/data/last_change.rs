@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use interlock_writeset::{Key, Position};
 use pgrx::pg_sys::{self, Oid};
+use serde::{Deserialize, Serialize};
 
 use super::removals::Removals;
 use crate::pg::backend::Local;
@@ -22,8 +23,10 @@ const SLOTS: usize = 1 << 16;
 struct Shared {
     schema: AtomicU64,
     functions: AtomicU64,
-    /// The deputy writes these two.
+    /// The deputy writes these three.
     reopenings: AtomicU64,
+    /// For each bit of a [`RelationSet`], the number of the last reopening of one of its relations.
+    reopened: [AtomicU64; u64::BITS as usize],
     is_any_closed: AtomicBool,
     /// Every statement reads these, so they share no cache line with what every batch writes.
     definitions: [AtomicU64; SLOTS],
@@ -136,8 +139,33 @@ pub fn set_any_closed(is_any: bool) {
     shared().is_any_closed.store(is_any, SeqCst);
 }
 
-pub fn before_reopening() {
-    shared().reopenings.fetch_add(1, SeqCst);
+pub fn before_reopening(relation: Oid) {
+    let number = reopenings() + 1;
+    shared().reopened[RelationSet::bit_of(relation)].store(number, SeqCst);
+    shared().reopenings.store(number, SeqCst);
+}
+
+/// Some relations, and all others that share their bits.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct RelationSet(u64);
+
+impl RelationSet {
+    pub const EMPTY: Self = Self(0);
+
+    fn bit_of(relation: Oid) -> usize {
+        (relation.to_u32() % u64::BITS) as usize
+    }
+
+    pub fn with(self, relation: Oid) -> Self {
+        Self(self.0 | 1 << Self::bit_of(relation))
+    }
+
+    /// Whether any has been reopened since [`reopenings`] gave this number.
+    pub fn is_reopened_since(self, number: u64) -> bool {
+        let mut own =
+            shared().reopened.iter().enumerate().filter(|(bit, _)| self.0 >> bit & 1 != 0);
+        reopenings() != number && own.any(|(_, it)| it.load(SeqCst) > number)
+    }
 }
 
 pub fn record_function_change(position: Position) {

@@ -16,7 +16,8 @@ use pgrx::pg_sys::{self, Oid};
 use super::attempt::{Attempts, Stop, stop};
 use super::log::{self, Action};
 use super::snapshots::Snapshot;
-use super::{Pending, admission};
+use super::{Pending, admission, transactions};
+use crate::data::last_change::RelationSet;
 use crate::locks;
 use crate::pg::backend::Local;
 use crate::sequences::currval;
@@ -26,8 +27,15 @@ use crate::sequences::supplied::{self, Value};
 const TIMEOUT_CHECK_PERIOD: Duration = Duration::from_millis(20);
 
 /// That of the running statement.
-static LENT: Local<Supply> =
-    Local::new(Supply { values: Vec::new(), used: 0, has_failed: false, basis: None });
+static LENT: Local<Supply> = Local::new(Supply {
+    values: Vec::new(),
+    used: 0,
+    has_failed: false,
+    basis: None,
+    relations: RelationSet::EMPTY,
+    was_any_closed: false,
+    reopenings: 0,
+});
 
 #[derive(Clone, Copy)]
 pub struct Wish {
@@ -45,6 +53,11 @@ pub struct Supply {
     has_failed: bool,
     /// That of the run which first asked for a value. Later runs keep it, so no value is older than their snapshot.
     pub basis: Option<Basis>,
+    /// Those of the statement's plan.
+    relations: RelationSet,
+    was_any_closed: bool,
+    /// As in the basis that its last run had.
+    reopenings: u64,
 }
 
 /// How things stood when a statement began.
@@ -57,12 +70,19 @@ pub struct Basis {
 
 impl Supply {
     /// Has `nextval` take from these values while a statement runs.
-    pub fn lend<R>(&mut self, run: impl FnOnce() -> R) -> R {
-        self.used = 0;
+    pub fn lend<R>(&mut self, reopenings: u64, run: impl FnOnce() -> R) -> R {
+        (self.used, self.reopenings) = (0, reopenings);
         LENT.with(|lent| std::mem::swap(lent, self));
         let result = supplied::SUPPLIER.during(Some(next_value), run);
         LENT.with(|lent| std::mem::swap(lent, self));
         result
+    }
+
+    /// Whether a table lock would cost the statement a value that it drew now. One outlasts its owner's commit for a moment.
+    fn would_waste(&self, sequence: Oid) -> bool {
+        self.was_any_closed
+            || is_closed_to_writers(sequence)
+            || self.relations.with(sequence).is_reopened_since(self.reopenings)
     }
 
     /// The sequence of each value that the statement has used.
@@ -88,12 +108,26 @@ pub fn restore_memory(memory: &[u8]) {
     }
 }
 
+/// The running statement's plan names these relations.
+pub fn note_relations(relations: impl Iterator<Item = Oid> + Clone) {
+    let was_any_closed = relations.clone().any(is_closed_to_writers);
+    LENT.with(|it| {
+        (it.relations, it.was_any_closed) =
+            (relations.fold(it.relations, RelationSet::with), was_any_closed);
+    });
+}
+
+fn is_closed_to_writers(relation: Oid) -> bool {
+    transactions::is_closed((relation, pg_sys::RowExclusiveLock))
+}
+
 /// Stops the running statement unless it has a value of this sequence left.
 pub fn require_value(sequence: Oid) -> Result<usize, Stop> {
     LENT.with(|it| {
         match it.values[it.used..].iter().position(|it| it.sequence == sequence.to_u32()) {
             Some(at) => Ok(it.used + at),
             None if it.has_failed => Err(Reason::Error.into()),
+            None if it.would_waste(sequence) => Err(Reason::SchemaChange.into()),
             None => Err(Stop::NeedsValues(Wish { sequence, count: 1 })),
         }
     })
@@ -195,10 +229,16 @@ impl Draws {
             match &mut drawn {
                 Drawn::Batch(batch) => {
                     let values = (0..wish.count).map_while(|_| batch.values.pop_front());
-                    let Supply { values: drawn, basis, .. } = &mut pending.progress.supply;
-                    let reopenings = basis.as_ref().expect("it has asked for values").reopenings;
-                    let sequence = sequence.into();
-                    drawn.extend(values.map(|value| Value { sequence, value, seen, reopenings }));
+                    let Supply { values: ref mut drawn, relations, reopenings, .. } =
+                        pending.progress.supply;
+                    let (relations, sequence) = (relations.with(sequence), sequence.into());
+                    drawn.extend(values.map(|value| Value {
+                        sequence,
+                        value,
+                        seen,
+                        reopenings,
+                        relations,
+                    }));
                 }
                 Drawn::Stale => self.stale = Some(sequence),
                 _ => pending.progress.supply.has_failed = true,

@@ -258,7 +258,7 @@ impl Lane {
         log::load(run.written, snapshot.position);
         locks::SELECTS.set(false);
         executor::IS_AHEAD.set(run.is_ahead);
-        let outcome = supply.lend(|| {
+        let outcome = supply.lend(reopenings, || {
             attempts.run(statement.is_warm(), || {
                 // Its claims count from the start, and a rename since then would hide their rivals.
                 check_catalog(start)?;

@@ -218,6 +218,7 @@ impl Prepared {
                 Reason::Slow,
             )?;
             self.is_regular = inserts_listed_rows(&*planned);
+            draws::note_relations(cells((*planned).relationOids).iter().map(|it| it.oid_value));
             // That spares it a start which would only end at its first draw.
             self.draws.iter().try_for_each(|&it| draws::require_value(it).map(drop))?;
 

@@ -21,7 +21,7 @@ use crate::pg::{deputy, lock_queue};
 const QUEUE_CHECK_PERIOD: Duration = Duration::from_millis(1);
 
 /// A relation and a mode.
-type Lock = (Oid, u32);
+pub type Lock = (Oid, u32);
 
 struct Transaction {
     /// The position at which it counts as having begun, which may move.
@@ -186,7 +186,7 @@ impl Transactions {
 }
 
 /// Whether the deputy holds a lock against this one. It takes that over the lane's head, and waits for none.
-fn is_closed((relation, mode): Lock) -> bool {
+pub fn is_closed((relation, mode): Lock) -> bool {
     last_change::is_any_closed()
         && lock_queue::holders(&lock_queue::relation_tag(relation), mode as _)
             .contains(&deputy::pid())

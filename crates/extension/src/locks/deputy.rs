@@ -145,7 +145,7 @@ impl Duty {
 
     fn end(self) {
         for (table, (_, mode)) in self.tables.into_iter().filter(|_| !self.is_survey) {
-            last_change::before_reopening();
+            last_change::before_reopening(table);
             // SAFETY: it holds this lock for its session.
             unsafe { pg_sys::LockRelease(&relation_tag(table), mode, true) };
         }

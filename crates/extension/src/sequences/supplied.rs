@@ -7,7 +7,7 @@ use pgrx::pg_sys::Oid;
 use serde::{Deserialize, Serialize};
 
 use super::{class_of, counter, draws, open, page};
-use crate::data::last_change;
+use crate::data::last_change::{self, RelationSet};
 use crate::locks;
 use crate::pg::backend::Local;
 use crate::pg::lifetime::PerClient;
@@ -20,13 +20,15 @@ pub struct Value {
     pub seen: Position,
     /// [`last_change::reopenings`] from before its statement first had its table.
     pub reopenings: u64,
+    /// The sequence, and the relations of its statement.
+    pub relations: RelationSet,
 }
 
 impl Value {
     /// Whether its sequence may have been altered since it was drawn, or another may have had its table.
     /// Nothing locks either while a statement is put aside, or falls back.
     pub fn is_stale(&self) -> bool {
-        last_change::of_schema() > self.seen || last_change::reopenings() != self.reopenings
+        last_change::of_schema() > self.seen || self.relations.is_reopened_since(self.reopenings)
     }
 }
 
