@@ -75,7 +75,7 @@ fn a_waiter_that_leaves_its_lane_sees_its_holders_commit_and_may_write_after_it(
 }
 
 #[test]
-fn an_insert_that_comes_while_its_table_is_locked_skips_no_value() {
+fn an_insert_that_comes_while_its_sequence_is_locked_skips_no_value() {
     let group = start(2, &["clients.force_lanes=true"]);
     let [owner, kiosk] = [1, 2].map(|id| group.session(id));
     owner.run("CREATE TABLE ticket (number serial PRIMARY KEY)");
@@ -84,9 +84,9 @@ fn an_insert_that_comes_while_its_table_is_locked_skips_no_value() {
         let before = lane_statements(&group, 2);
         let last = [(); 10].map(|()| kiosk.number(sale))[9];
         let (has_entered, before) = (lane_statements(&group, 2) > before, fallbacks(&group, 2));
-        owner.run("BEGIN; LOCK ticket");
+        owner.run("BEGIN; ALTER SEQUENCE ticket_number_seq MAXVALUE 1000000");
         let sold = blocked(&group, &kiosk, sale);
-        owner.run("COMMIT");
+        owner.run("ROLLBACK");
         assert_eq!(sold.wait().unwrap(), [(last + 1).to_string()]);
         has_entered && fallbacks(&group, 2) > before
     });

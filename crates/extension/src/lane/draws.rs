@@ -33,7 +33,6 @@ static LENT: Local<Supply> = Local::new(Supply {
     has_failed: false,
     basis: None,
     relations: RelationSet::EMPTY,
-    was_any_closed: false,
     reopenings: 0,
 });
 
@@ -55,7 +54,6 @@ pub struct Supply {
     pub basis: Option<Basis>,
     /// Those of the statement's plan.
     relations: RelationSet,
-    was_any_closed: bool,
     /// As in the basis that its last run had.
     reopenings: u64,
 }
@@ -80,8 +78,7 @@ impl Supply {
 
     /// Whether a table lock would cost the statement a value that it drew now. One outlasts its owner's commit for a moment.
     fn would_waste(&self, sequence: Oid) -> bool {
-        self.was_any_closed
-            || is_closed_to_writers(sequence)
+        transactions::is_closed((sequence, pg_sys::RowExclusiveLock))
             || self.relations.with(sequence).is_reopened_since(self.reopenings)
     }
 
@@ -108,17 +105,9 @@ pub fn restore_memory(memory: &[u8]) {
     }
 }
 
-/// The running statement's plan names these relations.
-pub fn note_relations(relations: impl Iterator<Item = Oid> + Clone) {
-    let was_any_closed = relations.clone().any(is_closed_to_writers);
-    LENT.with(|it| {
-        (it.relations, it.was_any_closed) =
-            (relations.fold(it.relations, RelationSet::with), was_any_closed);
-    });
-}
-
-fn is_closed_to_writers(relation: Oid) -> bool {
-    transactions::is_closed((relation, pg_sys::RowExclusiveLock))
+/// The running statement's plan names these relations, and has locked the tables among them.
+pub fn note_relations(relations: impl Iterator<Item = Oid>) {
+    LENT.with(|it| it.relations = relations.fold(it.relations, RelationSet::with));
 }
 
 /// Stops the running statement unless it has a value of this sequence left.
