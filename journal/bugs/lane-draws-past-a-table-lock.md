@@ -20,6 +20,6 @@ An applier may wait for that snapshot while the draw waits for the applier. So a
 
 **Options.** Keeping the tables while the statement is aside, and handing them over, would skip no value. But a first statement that falls back would then need its lane until it has a backend.
 
-**A regression.** At first the end of any table lock made every value stale, and a statement drew before it looked at its sequence's lock. A lock outlasts its owner's commit for a moment on other members.
+**A regression.** At first the end of any table lock made every value stale, even if it came before the draw, while the statement was being planned. A lock outlasts its owner's commit for a moment on other members.
 So under load, 30 of 562 draws that followed an acknowledged `ALTER SEQUENCE ... RESTART` skipped the first value, none of 388 on 0.2.0, and none of 710 with this mend. `a_range_is_not_built_on_an_overtaken_value_by_a_maximum_or_a_restart` failed once for it.
-The test that forces the order is `an_insert_that_comes_while_its_sequence_is_locked_skips_no_value`.
+Its own test is `the_end_of_another_tables_lock_skips_no_value`. Two that held the sequence's lock across the whole statement passed without the mend, since a request for values opens the sequence.

@@ -75,21 +75,22 @@ fn a_waiter_that_leaves_its_lane_sees_its_holders_commit_and_may_write_after_it(
 }
 
 #[test]
-fn an_insert_that_comes_while_its_sequence_is_locked_skips_no_value() {
+fn the_end_of_another_tables_lock_skips_no_value() {
     let group = start(2, &["clients.force_lanes=true"]);
-    let [owner, kiosk] = [1, 2].map(|id| group.session(id));
-    owner.run("CREATE TABLE ticket (number serial PRIMARY KEY)");
-    let sale = "INSERT INTO ticket DEFAULT VALUES RETURNING number";
-    wait_until("it has come to a lane", || {
-        let before = lane_statements(&group, 2);
-        let last = [(); 10].map(|()| kiosk.number(sale))[9];
-        let (has_entered, before) = (lane_statements(&group, 2) > before, fallbacks(&group, 2));
-        owner.run("BEGIN; ALTER SEQUENCE ticket_number_seq MAXVALUE 1000000");
-        let sold = blocked(&group, &kiosk, sale);
-        owner.run("ROLLBACK");
-        assert_eq!(sold.wait().unwrap(), [(last + 1).to_string()]);
-        has_entered && fallbacks(&group, 2) > before
-    });
+    let follower = group.follower();
+    let [owner, kiosk] = [group.leader(), follower].map(|id| group.session(id));
+    owner.run("CREATE TABLE other (id int); CREATE SEQUENCE number");
+    let next = || kiosk.number("SELECT nextval('number')");
+    let mut last = next();
+    for _ in 0..100 {
+        let lock = owner.send("BEGIN; LOCK other; COMMIT");
+        while !lock.is_answered() || last % 5 != 0 {
+            last += 1;
+            assert_eq!(next(), last);
+        }
+        lock.wait().unwrap();
+    }
+    assert!(lane_statements(&group, follower) > 0);
 }
 
 const ONE_SNAPSHOT: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
