@@ -241,6 +241,8 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [checks-before-0.2.0](checks-before-0.2.0.md): what an independent test found in the standby site, in timeouts and in the last mends.
 - [release-0.2.0](release-0.2.0.md): its whole runs, what PostgreSQL 18 showed, installing, and what was not built.
 - [checks-of-the-first-mends](checks-of-the-first-mends.md): three searches of 0.2.0, five attacks on its mends, and their leads.
+- [checks-of-the-second-mends](checks-of-the-second-mends.md): three searches of the mended build, three attacks on the next mends, and their leads.
+- [cost-of-the-mends](cost-of-the-mends.md): the sale beside 0.2.0's, with every run.
 - [final-check-of-0.2.0](final-check-of-0.2.0.md): recorded histories, reproductions, drivers and applications on the frozen code, with every failure.
 - [bugs-found-by-verify](bugs-found-by-verify.md): what it found, and the planted bugs that it missed.
 - [earlier-findings](earlier-findings.md): the reproductions of mended bugs, run against the new default, and the fate of each that did not pass.

@@ -23,17 +23,17 @@ Thirteen are mended. Three of the feed's are open, and in the README. The search
 | The log's trust, voters that go back, and minor releases | 2 | 3 |
 
 Every attack found something. All are mended but one, the replica that warns and later copies all the same.
-The mends of what they found have tests, but had no attack of their own before they were merged.
+The mends of what they found were merged first, and [attacked afterwards](checks-of-the-second-mends.md).
 A real rolling upgrade from 0.2.0, forward, back, forward and finalized, lost nothing under a light load, once each on PostgreSQL 15 and 18.
 
-Four replaced tests were read by a second person and found as strict. The tests of voters that go back were found too weak, and two cases were added. `a_restore_keeps_the_mode_that_its_group_had` now writes the locking line of 0.2.0 into its backup; nobody else has read that change yet.
+Four replaced tests were read by a second person and found as strict. The tests of voters that go back were found too weak, and two cases were added. `a_restore_keeps_the_mode_that_its_group_had` now writes the locking line of 0.2.0 into its backup. A second reader found it as strict, except that the backup is of format 11, and saw a real backup of 0.2.0 keep its mode.
 
 ## What went wrong in the checking
 
 - **From format 11 on, every test fails against the program of 0.2.0,** since the harness founds the group itself and that program refuses the label. Such a failure shows nothing. The tests were run again with the label set back, and two of them then passed without their fixes, and were mended.
 - **The first run of most of the suite had five failures.** Three were effects of the mends of rights and refills. One was a hang that was left in a lane's takeover. One came of the [raise's rehearsal](format-11.md).
 - **New tests were not run 30 times each,** for lack of cores. Some were never run without their fix: the simulations of kiosks and of failed flushes, those that need PostgreSQL 16 or later, and most cases that were added after an attack. Their scripts showed those bugs.
-- **No cost of any mend has been measured.**
+- **No mend's cost has been measured by itself.** [Their sum has](cost-of-the-mends.md).
 
 ## Leads that nobody has followed
 
