@@ -25,10 +25,11 @@ Ten of the fourteen are mended. The README's known issues have the others, but f
 ## What the whole suite found
 
 It ran twice before the last mends, and each time one test of over 3,000 failed. Both were regressions of the product: [a damaged catalog](bugs/earlier-release-writes-unreadable-rows.md) that kept a member down, and [a skipped value](bugs/lane-draws-past-a-table-lock.md) of a sequence.
+A third run failed in `lane_parity::under_auto`, by the test's own fault. It added up looks at a list of notifications that no look empties, and so counted one twice.
 
 ## What was not checked
 
-- **Nobody has attacked the mends after `26713dbc`.** They are those of the three attacks' finds, the skipped value, and four of the operator's tools: `854ab886`, `f4ddfaad`, `a84515ed` and `0735c94d`.
+- **The mends after `26713dbc` had one attack of half an hour,** which found [a gap in the feed's](open-without-a-test.md#doubled-or-lost). They are those of the three attacks' finds, the skipped value, and four of the operator's tools: `854ab886`, `f4ddfaad`, `a84515ed` and `0735c94d`.
 - `b63614af`, `c81e3141`, `efd59530`, and the refusals of `252c2d41` were only read. Most attacks used neither TLS nor PostgreSQL 18.
 - New tests ran 8 to 20 times each, and not 30. The unit tests of the label's lock, the mixed check, the balancer's pools and the passing read error were not run without their fixes. Their scripts showed those bugs.
 - The tests of libraries cut a connection through a relay, and kill no member.

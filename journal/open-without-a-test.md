@@ -9,6 +9,8 @@ and the fixes named here come of reading. The README's [known issues](../README.
 - **A restore to a position can take a history that 0.2.0 gave up,** if no stanza is annotated, and the survivor's begins after the target and has passed the other's end. Nothing then shows that they part.
 - **A replica that first meets voters that went back after their log was trimmed still copies their data.** It has nothing left to compare.
 - **A function can write to a catalog within a schema change, and the write is confirmed and lost,** if it is in C, or its expression was started before (`open-cursor-hides-a-catalog-write-in-ddl`). The refusal goes by name, as an expression starts. Wrap those functions instead.
+- **A load into a partition misses its subscriber, if its root is renamed just as it commits and then moved into a published schema** (`rename-at-the-seal-hides-a-load-from-the-feed`). It is what [that fix](bugs/feed-describes-a-commit-as-of-another-moment.md) has left.
+  The job reserves the root's former name. Key the claim by the partitions instead.
 - **An old member that is rescued without all its voters is never expelled again** (`rescued-member-sells-beside-the-new-site`). Its forced recovery gives it as many as the new site has, so both sell once they meet.
 
 ## Wrong answers

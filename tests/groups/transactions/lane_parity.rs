@@ -246,7 +246,7 @@ fn show(outcome: Result<Vec<String>, SqlError>) -> String {
 fn hear_until_last(listener: &Session) -> String {
     let mut heard = Vec::new();
     wait_until("the last notification has come", || {
-        heard.extend(listener.notifications());
+        heard = listener.notifications();
         heard.iter().any(|it| it.contains("last"))
     });
     format!("{} notifications", heard.len())
